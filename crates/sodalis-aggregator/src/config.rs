@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
-use sodalis_ledger::Retention;
+use sodalis_ledger::{Retention, SizeLimit};
 use sodalis_protocol::{GroupId, Name, Party, is_network_address};
 
 /// Relative paths are relative to the file.
@@ -30,6 +30,8 @@ pub struct NodeConfig {
     /// How long results are kept.
     #[serde(default)]
     pub retention: Retention,
+    /// The oldest results are deleted early if the stored ones exceed this size.
+    pub max_result_bytes: Option<SizeLimit>,
     /// The least time without a message from the group's leader before an election.
     #[serde(default = "NodeConfig::get_default_election_timeout_ms")]
     pub election_timeout_ms: u32,

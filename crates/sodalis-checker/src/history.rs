@@ -29,7 +29,7 @@ pub enum Event {
     /// The content behind the `digest` of observations.
     Entry {
         digest: String,
-        entry: Entry,
+        entry: Box<Entry>,
     },
     /// The agent has finished with this member's gateway.
     End {
@@ -190,7 +190,7 @@ pub struct Entry {
     pub signatures: BTreeMap<String, String>,
     /// The agent's hash of all fields of the result except `signatures`.
     #[serde(default)]
-    pub content_digest: Option<Box<str>>,
+    pub content_digest: Option<String>,
 }
 
 impl Entry {

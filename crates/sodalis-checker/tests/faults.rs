@@ -383,7 +383,7 @@ fn check_detects_second_result() {
     let mut mutation = Mutation::new();
     let mut entry = mutation.get_entry().clone();
     entry.contributors.pop();
-    mutation.events.push(Event::Entry { digest: "second".into(), entry });
+    mutation.events.push(Event::Entry { digest: "second".into(), entry: entry.into() });
     mutation.assert_violation(Promise::Uniqueness, "second");
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_blocklist::BlocklistSettings;
 use sodalis_collector::CollectorSettings;
 use sodalis_detect::{MemberPolicy, MemberSettings};
-use sodalis_ledger::Retention;
+use sodalis_ledger::{Retention, SizeLimit};
 use sodalis_protocol::Name;
 use sodalis_protocol::config::deserialize_prefixes;
 
@@ -53,6 +53,8 @@ pub struct GatewayConfig {
     /// How long results and receipts are kept.
     #[serde(default)]
     pub retention: Retention,
+    /// The oldest results are deleted early if the stored ones exceed this size.
+    pub max_result_bytes: Option<SizeLimit>,
     /// Added to the nice value of the threads that merge counts and build sketches.
     #[serde(default = "get_default_compute_niceness")]
     pub compute_niceness: u8,

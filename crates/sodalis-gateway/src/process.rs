@@ -69,6 +69,10 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
+    // After a restart, the blocklist is rebuilt from the results within its expiry.
+    let expiry = std::time::Duration::from_secs(config.blocklist.expiry_seconds);
+    gateway.get_ledger().set_size_limit(config.max_result_bytes, expiry);
+    gateway.get_ledger().register_metrics(prefixed_registry);
     gateway.restore_count_baselines().await;
     let token = ApiTokens::load_or_create(&config, &*host.get_disk())?;
     let parameters = IntakeParameters {

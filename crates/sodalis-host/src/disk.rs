@@ -23,6 +23,8 @@ pub trait Disk: Send + Sync + 'static {
 
     fn read_file(&self, path: &str) -> io::Result<Vec<u8>>;
 
+    fn read_file_size(&self, path: &str) -> io::Result<u64>;
+
     fn remove_file(&self, path: &str) -> io::Result<()>;
 
     /// Returns the names in `directory`, sorted.
@@ -142,6 +144,10 @@ impl Disk for SystemDisk {
 
     fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
         fs::read(self.root.join(path))
+    }
+
+    fn read_file_size(&self, path: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.root.join(path))?.len())
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {

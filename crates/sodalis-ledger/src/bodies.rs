@@ -64,7 +64,8 @@ pub(crate) struct BodyIndex {
     expired: BTreeSet<BodyId>,
     /// How many readers wait for each body. It is fetched first, and stays cached for them.
     pub awaited: BTreeMap<BodyId, usize>,
-    stored: BTreeSet<BodyId>,
+    /// The size of each stored body.
+    stored: BTreeMap<BodyId, u64>,
     /// The stored bodies that no stored entry names.
     unreferenced: BTreeSet<BodyId>,
     pub cache: BTreeMap<BodyId, Bytes>,
@@ -80,7 +81,7 @@ impl BodyIndex {
     }
 
     pub fn is_available(&self, id: BodyId) -> bool {
-        self.stored.contains(&id) || self.cache.contains_key(&id)
+        self.stored.contains_key(&id) || self.cache.contains_key(&id)
     }
 
     /// Returns whether `id` is unavailable, and no download of it is pending or to be expected.
@@ -105,9 +106,16 @@ impl BodyIndex {
         ids.find(|&(&epoch, &hash)| self.is_available(BodyId { epoch, hash })).map(|id| *id.0)
     }
 
+    /// Returns the epoch and size of each stored body, newest first.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.stored.iter().rev().map(|(id, size)| (id.epoch, *size))
+    }
+
     /// Returns the referenced bodies that are in memory only.
     fn list_unsaved(&self) -> impl Iterator<Item = (&BodyId, &Bytes)> {
-        self.cache.iter().filter(|(id, _)| self.is_referenced(**id) && !self.stored.contains(id))
+        self.cache
+            .iter()
+            .filter(|(id, _)| self.is_referenced(**id) && !self.stored.contains_key(id))
     }
 
     /// Counts the bodies before `end_epoch` that are missing or in memory only.
@@ -131,7 +139,7 @@ impl BodyIndex {
             self.expired.remove(&id);
         }
         let is_missing = is_absent && !self.expired.contains(&id);
-        let is_unreferenced = !self.is_referenced(id) && self.stored.contains(&id);
+        let is_unreferenced = !self.is_referenced(id) && self.stored.contains_key(&id);
         for (set, is_member) in
             [(&mut self.missing, is_missing), (&mut self.unreferenced, is_unreferenced)]
         {
@@ -143,9 +151,9 @@ impl BodyIndex {
         }
     }
 
-    fn set_stored(&mut self, id: BodyId, is_stored: bool) {
-        if is_stored {
-            self.stored.insert(id);
+    fn set_stored_size(&mut self, id: BodyId, size: Option<u64>) {
+        if let Some(size) = size {
+            self.stored.insert(id, size);
         } else {
             self.stored.remove(&id);
             self.cache.remove(&id);
@@ -219,7 +227,7 @@ impl BodyStore {
         let mut index = BodyIndex::default();
         for name in disk.list_directory(DIRECTORY)? {
             if let Some(id) = BodyId::parse_file_name(&name) {
-                index.set_stored(id, true);
+                index.set_stored_size(id, disk.read_file_size(&id.get_path()).ok());
             } else if name.ends_with(".tmp") {
                 disk.remove_file(&format!("{DIRECTORY}/{name}"))?;
             }
@@ -246,7 +254,7 @@ impl BodyStore {
         // A file from before a restart may be corrupt, so it counts only once it has been read.
         if self.read_file(id).is_none() {
             write_durably(&*self.disk, &id.get_path(), &[body])?;
-            self.index.send_modify(|index| index.set_stored(id, true));
+            self.index.send_modify(|index| index.set_stored_size(id, Some(body.len() as u64)));
         }
         Ok(())
     }
@@ -261,12 +269,12 @@ impl BodyStore {
     /// Reads every stored body, so that the damaged ones become missing.
     pub fn verify_files(&self) {
         let ids = self.index.borrow().stored.clone();
-        ids.into_iter().for_each(|id| drop(self.read_file(id)));
+        ids.into_keys().for_each(|id| drop(self.read_file(id)));
     }
 
     /// Returns a stored body. One that is unreadable or does not match `id` becomes missing.
     pub fn read_file(&self, id: BodyId) -> Option<Bytes> {
-        if !self.index.borrow().stored.contains(&id) {
+        if !self.index.borrow().stored.contains_key(&id) {
             return None;
         }
         match self.disk.read_file(&id.get_path()) {
@@ -291,7 +299,7 @@ impl BodyStore {
         for id in self.list_garbage() {
             let _guard = self.write_lock.lock();
             ignore_not_found(self.disk.remove_file(&id.get_path()))?;
-            self.index.send_modify(|index| index.set_stored(id, false));
+            self.index.send_modify(|index| index.set_stored_size(id, None));
         }
         Ok(())
     }

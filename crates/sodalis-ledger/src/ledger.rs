@@ -20,6 +20,7 @@ use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
 use crate::restore::RestoreState;
+use crate::size_limit::RetentionPolicy;
 use crate::versions::ForkState;
 use crate::{BodyId, LedgerError};
 
@@ -72,8 +73,8 @@ pub(crate) struct Storage {
     party_locks: Mutex<BTreeMap<Party, Arc<tokio::sync::Mutex<()>>>>,
     /// See [`Ledger::get_contradiction`].
     contradiction: Mutex<Option<String>>,
-    /// The argument of [`Ledger::enforce_retention`].
-    retention: Mutex<Option<Duration>>,
+    /// Its lock is taken after that of the index of `bodies`.
+    pub retention_policy: Mutex<RetentionPolicy>,
     pub bodies: BodyStore,
 }
 
@@ -268,7 +269,7 @@ impl Ledger {
     /// bodies without an entry. Age is counted in epochs, so a jump of the clock deletes nothing.
     /// Each remaining entry has its own signatures.
     pub async fn enforce_retention(&self, retention: Duration) -> Infallible {
-        *self.storage.retention.lock() = Some(retention);
+        self.storage.retention_policy.lock().retention = retention;
         loop {
             if let Err(error) = self.run_job(Storage::remove_expired).await {
                 tracing::warn!(%error, "cannot delete expired results");
@@ -336,6 +337,7 @@ impl Storage {
     ) -> Result<Self, LedgerError> {
         let bodies = BodyStore::open_on_disk(host.get_disk())?;
         let (entries, head) = (Mutex::default(), watch::Sender::default());
+        let epoch_seconds = consortium.borrow().get_latest().timing.epoch_seconds;
         let storage = Self {
             host,
             consortium,
@@ -351,7 +353,7 @@ impl Storage {
             backfill_request: Notify::new(),
             party_locks: Mutex::default(),
             contradiction: Mutex::default(),
-            retention: Mutex::default(),
+            retention_policy: Mutex::new(RetentionPolicy::new(epoch_seconds)),
             bodies,
         };
         storage.use_store(|_| Ok(()))?;
@@ -714,15 +716,15 @@ impl Storage {
     }
 
     fn get_first_retained_epoch(&self) -> Epoch {
-        let consortium = self.consortium.borrow().clone();
-        let epoch_seconds = consortium.get_latest().timing.epoch_seconds;
-        let retention = self.retention.lock().unwrap_or(Duration::MAX);
-        let retained_count = retention.as_secs().div_ceil(epoch_seconds).max(1);
-        let first_epoch = Epoch(self.head.borrow().next_epoch.0.saturating_sub(retained_count));
-        first_epoch.max(consortium.get_genesis().next_epoch)
+        let genesis_epoch = self.consortium.borrow().get_genesis().next_epoch;
+        let next_epoch = self.head.borrow().next_epoch;
+        self.retention_policy.lock().get_first_epoch(next_epoch).max(genesis_epoch)
     }
 
     fn remove_expired(&self) -> Result<(), LedgerError> {
+        let index = self.bodies.index.borrow();
+        self.retention_policy.lock().apply_size_limit(index.list_sizes());
+        drop(index);
         let remove_references = |first_epoch| {
             self.bodies.index.send_modify(|index| index.remove_references_before(first_epoch));
         };

@@ -19,6 +19,7 @@ mod participant;
 mod restore;
 mod retention;
 mod service;
+mod size_limit;
 mod survey;
 mod versions;
 
@@ -33,4 +34,5 @@ pub use participant::Participant;
 pub use restore::UPLOAD_WAIT_DURATION;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
+pub use size_limit::{RetentionStatus, SizeLimit};
 pub use versions::{GetVersionReport, STORED_CONSORTIUM_FILE, VersionReport, VersionStore};

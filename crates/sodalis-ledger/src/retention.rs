@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-const MIN_RETENTION: Duration = Duration::from_secs(60);
+pub(crate) const MIN_RETENTION: Duration = Duration::from_secs(60);
 const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 86_400);
 
 /// A duration of at least one minute, written with units: `7d`, `12 hours` or `1h 30m`.

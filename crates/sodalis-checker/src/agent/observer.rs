@@ -111,14 +111,13 @@ impl Observer {
         let recorder = &self.agent.recorder;
         let time_ms = recorder.get_time_ms();
         let digest = blake3::hash(text.trim().as_bytes()).to_hex()[..32].to_owned();
-        let mut entry: Entry = serde_json::from_str(text).context("malformed result")?;
+        let mut entry: Box<Entry> = serde_json::from_str(text).context("malformed result")?;
         let epoch = entry.epoch;
         let mut recorded_digests = self.agent.recorded_digests.lock();
         if recorded_digests.insert(digest.clone()) {
             let mut fields: serde_json::Map<_, _> = serde_json::from_str(text)?;
             fields.remove("signatures");
-            entry.content_digest =
-                Some(blake3::hash(&serde_json::to_vec(&fields)?).to_string().into());
+            entry.content_digest = Some(blake3::hash(&serde_json::to_vec(&fields)?).to_string());
             recorder.record_event(&Event::Entry { digest: digest.clone(), entry })?;
         }
         let member = self.member.clone();

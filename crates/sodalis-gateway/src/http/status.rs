@@ -9,6 +9,7 @@ use serde::Serialize;
 use sodalis_blocklist::{BlocklistSummary, list_member_bands};
 use sodalis_collector::intake::IntakeStatus;
 use sodalis_history::ListValue;
+use sodalis_ledger::RetentionStatus;
 use sodalis_protocol::{Epoch, Name, PerGroup};
 use sodalis_sketch::Activity;
 
@@ -42,6 +43,7 @@ pub struct GatewayStatus {
     blocklist_value: ListValue,
     blocklist_warning: Option<String>,
     webhooks: Vec<WebhookHealth>,
+    retention: RetentionStatus,
     history_errors: Vec<String>,
     intake: IntakeStatus,
     detection_warnings: Vec<String>,
@@ -75,6 +77,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         blocklist_warning: (frontend.blocklist.settings.check_member_bands(configuration))
             .unwrap_or_else(|error| Some(error.to_string())),
         webhooks: frontend.webhooks.iter().map(|webhook| webhook.get_health()).collect(),
+        retention: gateway.get_ledger().get_retention_status(),
         history_errors: frontend.storage_errors.lock().values().cloned().collect(),
         detection_warnings: intake.evidence.warnings.iter().map(ToString::to_string).collect(),
         intake,

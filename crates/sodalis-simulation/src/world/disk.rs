@@ -180,6 +180,10 @@ impl Disk for SimulatedDisk {
         file.read_at(0, &mut contents).map(|()| contents)
     }
 
+    fn read_file_size(&self, path: &str) -> io::Result<u64> {
+        Ok(self.begin_read()?.get_file(path)?.lock().get_length() as u64)
+    }
+
     fn remove_file(&self, path: &str) -> io::Result<()> {
         self.begin_write()?.unlink_file(path).map(drop)
     }

@@ -155,3 +155,26 @@ fn retention_frees_space_on_a_full_disk() {
         assert_eq!(process.get_disk().list_directory("ledger/bodies-v1").unwrap().len(), 2);
     });
 }
+
+#[test]
+fn size_limit_deletes_the_oldest_results_and_shows_the_shorter_retention() {
+    for (min_retention, kept_count) in [(MINUTE, 10), (2 * MINUTE, 12)] {
+        run_simulation(0, async |world| {
+            let (machine, chain) = (add_member_machine(&world), Chain::new(&[100_000; 20]));
+            chain.store_in(&open_ledger(&machine).await.1, 20).await;
+            // The second process must not take the deleted results for a gap.
+            for _ in 0..2 {
+                let (process, ledger) = open_ledger(&machine).await;
+                ledger.set_size_limit(serde_json::from_str("1050000").unwrap(), min_retention);
+                let _ = timeout(MINUTE, ledger.enforce_retention(60 * MINUTE)).await;
+                let entries = ledger.read_entries(FIRST_EPOCH, 20).await.unwrap();
+                assert_eq!(entries, chain.entries[20 - kept_count..]);
+                let files = process.get_disk().list_directory("ledger/bodies-v1").unwrap();
+                assert_eq!(files.len(), kept_count);
+                let status = ledger.get_retention_status();
+                assert_eq!(status.result_bytes, 100_000 * kept_count as u64);
+                assert_eq!(status.effective_seconds, 10 * kept_count as u64);
+            }
+        });
+    }
+}

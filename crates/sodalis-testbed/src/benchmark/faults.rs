@@ -5,11 +5,10 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use anyhow::ensure;
+use nix::sys::signal::Signal;
 use sodalis_host::get_unix_millis;
-use sodalis_protocol::{Digest, Epoch, GroupId, Name};
+use sodalis_protocol::{Digest, Epoch, Name};
 
 use super::usage::sum_values;
 use crate::local_cluster::{
@@ -22,6 +21,8 @@ const DUTY_CYCLE_PERIOD: Duration = Duration::from_millis(100);
 const FAULT_LEAD_DIVISOR: u64 = 100;
 const FAULT_SPAN_DIVISOR: u64 = 10;
 const FAULT_PERCENT_OF_EPOCH: u64 = 40;
+/// A group's fault covers two closes, and the third close finds all groups running.
+const GROUP_FAULT_EPOCH_STEP: usize = 3;
 /// How long before its fault a leader is identified.
 const LEADER_QUERY_MILLIS: u64 = 500;
 
@@ -36,11 +37,15 @@ pub struct FaultArguments {
     starve_percent: u32,
     /// Kill or pause one group's leader at each close. The epochs take the listed faults in turn.
     #[arg(long, value_name = "LIST", value_delimiter = ',', conflicts_with = "starve")]
-    leader_faults: Vec<LeaderFault>,
+    leader_faults: Vec<ProcessFault>,
+    /// Kill or pause a whole group at every third close, until after the next close.
+    /// The groups take the listed faults in turn.
+    #[arg(long, value_name = "LIST", value_delimiter = ',', conflicts_with_all = ["starve", "leader_faults"])]
+    group_faults: Vec<ProcessFault>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum LeaderFault {
+enum ProcessFault {
     Kill,
     Pause,
 }
@@ -78,7 +83,7 @@ impl FaultArguments {
         let stop = StopSignal(receiver);
         thread::scope(|scope| {
             let injector = scope.spawn(move || match self.starve.is_empty() {
-                true => self.inject_leader_faults(cluster, epochs, seed, &stop),
+                true => self.inject_process_faults(cluster, epochs, seed, &stop),
                 false => self.starve_processes(cluster, Epoch(epochs.start), &stop),
             });
             let output = run();
@@ -97,7 +102,7 @@ impl FaultArguments {
     ) -> anyhow::Result<()> {
         let mut processes = ProcessList::read_file(cluster)?.processes;
         processes.retain(|process| self.starve.contains(&process.name));
-        let signal_all = |signal| processes.iter().try_for_each(|it| send_signal(it, signal));
+        let signal_all = |signal| processes.iter().try_for_each(|it| it.send_signal(signal));
         let running_time = DUTY_CYCLE_PERIOD * self.starve_percent / 100;
         stop.sleep_until(compute_earliest_millis(cluster, first_epoch));
         while stop.sleep_for(running_time) {
@@ -108,38 +113,49 @@ impl FaultArguments {
         Ok(())
     }
 
-    fn inject_leader_faults(
+    fn inject_process_faults(
         &self,
         cluster: &ClusterDirectory,
         epochs: Range<u64>,
         seed: u64,
         stop: &StopSignal,
     ) -> anyhow::Result<()> {
-        let epoch_millis = cluster.get_specification().settings.timing.get_epoch_millis();
-        let groups = cluster.get_specification().groups;
-        let faults = self.leader_faults.iter().cycle().zip(groups.into_iter().cycle());
-        for (index, (epoch, (fault, group))) in epochs.zip(faults).enumerate() {
+        let specification = cluster.get_specification();
+        let epoch_millis = specification.settings.timing.get_epoch_millis();
+        let is_group_fault = !self.group_faults.is_empty();
+        let (faults, epoch_step, duration_percent) = match is_group_fault {
+            true => (&self.group_faults, GROUP_FAULT_EPOCH_STEP, 100 + FAULT_PERCENT_OF_EPOCH),
+            false => (&self.leader_faults, 1, FAULT_PERCENT_OF_EPOCH),
+        };
+        let faults = faults.iter().cycle().zip(specification.groups.into_iter().cycle());
+        for (index, (epoch, (fault, group))) in epochs.step_by(epoch_step).zip(faults).enumerate() {
             let [low, high, ..] = Digest::hash_value("sodalis leader fault", &(seed, index)).0;
             let offset_millis = (epoch_millis / FAULT_SPAN_DIVISOR
                 * u64::from(u16::from_le_bytes([low, high])))
                 >> 16;
             let start_millis = compute_earliest_millis(cluster, Epoch(epoch)) + offset_millis;
-            let end_millis = start_millis + epoch_millis * FAULT_PERCENT_OF_EPOCH / 100;
+            let end_millis = start_millis + epoch_millis * duration_percent / 100;
             if !stop.sleep_until(start_millis - LEADER_QUERY_MILLIS) {
                 break;
             }
-            let leader = find_local_leader(cluster, group)?;
-            let Some(leader) = leader.filter(|_| stop.sleep_until(start_millis)) else { continue };
-            tracing::info!(epoch, ?fault, "injecting a fault into leader {}", leader.name);
+            let mut nodes = ProcessList::read_group(cluster, group)?;
+            if !is_group_fault {
+                nodes = Vec::from_iter(nodes.into_iter().find(is_leader));
+            }
+            if nodes.is_empty() || !stop.sleep_until(start_millis) {
+                continue;
+            }
+            let names = Vec::from_iter(nodes.iter().map(|node| node.name.as_str()));
+            tracing::info!(epoch, ?fault, "injecting a fault into {}", names.join(" "));
+            let signal_all = |signal| nodes.iter().try_for_each(|node| node.send_signal(signal));
             match fault {
-                LeaderFault::Kill => {
-                    leader.request_restart(cluster, end_millis)?;
-                    send_signal(&leader, Signal::SIGKILL)?;
+                ProcessFault::Kill => {
+                    nodes.iter().try_for_each(|node| node.kill_until(cluster, end_millis))?
                 }
-                LeaderFault::Pause => {
-                    send_signal(&leader, Signal::SIGSTOP)?;
+                ProcessFault::Pause => {
+                    let stopped = signal_all(Signal::SIGSTOP);
                     stop.sleep_until(end_millis);
-                    send_signal(&leader, Signal::SIGCONT)?;
+                    signal_all(Signal::SIGCONT).and(stopped)?;
                 }
             }
         }
@@ -152,19 +168,8 @@ fn compute_earliest_millis(cluster: &ClusterDirectory, epoch: Epoch) -> u64 {
     timing.get_close_millis(epoch) - timing.get_epoch_millis() / FAULT_LEAD_DIVISOR
 }
 
-fn find_local_leader(
-    cluster: &ClusterDirectory,
-    group: GroupId,
-) -> anyhow::Result<Option<RunningProcess>> {
+fn is_leader(node: &RunningProcess) -> bool {
     let agent = create_http_agent(Duration::from_millis(LEADER_QUERY_MILLIS));
-    Ok(ProcessList::read_file(cluster)?.processes.into_iter().find(|process| {
-        process.group == Some(group)
-            && fetch_text(&agent, process.http_addr, "/metrics")
-                .is_ok_and(|metrics| sum_values(&metrics, "sodalis_raft_is_leader") > 0.0)
-    }))
-}
-
-fn send_signal(process: &RunningProcess, signal: Signal) -> anyhow::Result<()> {
-    kill(Pid::from_raw(process.pid as i32), signal)
-        .with_context(|| format!("cannot send {signal} to {}", process.name))
+    fetch_text(&agent, node.http_addr, "/metrics")
+        .is_ok_and(|metrics| sum_values(&metrics, "sodalis_raft_is_leader") > 0.0)
 }

@@ -11,18 +11,20 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use sodalis_generator::{Format, Scenario, Traffic};
 use sodalis_host::get_unix_millis;
-use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_sketch::Source;
 
 use crate::benchmark::check_result;
 use crate::local_cluster::{
-    ClusterArguments, Process, ResultStream, ShutdownSignal, Supervisor, TrafficArguments,
-    create_http_agent, send_feed,
+    ClusterArguments, ClusterDirectory, Process, ProcessList, ResultStream, ShutdownSignal,
+    Supervisor, TrafficArguments, create_http_agent, send_feed,
 };
 
 const RECORDS_PER_SECOND: u64 = 2_000;
 const EXPECTED_START_MILLIS: u64 = 2_000;
+/// With four groups, this one is killed midway. It is one of the three that evaluate until then.
+const KILLED_GROUP: GroupId = GroupId::A;
 const PRINTED_SOURCE_COUNT: usize = 8;
 /// The time that the last result may take from its epoch's close.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -101,10 +103,27 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             }
         });
     }
+    let cluster = ClusterDirectory::open_path(supervisor.get_cluster().get_path())?;
+    let has_spare = cluster.get_specification().groups == GroupSet::FOUR;
+    let first_outage_epoch = first_epoch + u64::from(arguments.epochs / 2);
+    let after_result = move |epoch| match has_spare && epoch + 1 == first_outage_epoch {
+        true => kill_group(&cluster),
+        false => Ok(()),
+    };
     let task = thread::spawn(move || {
-        print_results(&gateway, &traffic, genesis_epoch, arguments.epochs, output)
+        print_results(&gateway, &traffic, genesis_epoch, arguments.epochs, output, after_result)
     });
     supervisor.join_task(task, &shutdown)
+}
+
+fn kill_group(cluster: &ClusterDirectory) -> anyhow::Result<()> {
+    let nodes = ProcessList::read_group(cluster, KILLED_GROUP)?;
+    nodes.iter().try_for_each(|node| node.kill_until(cluster, u64::MAX))?;
+    eprintln!(
+        "\nKilled every node of group {KILLED_GROUP}. Groups {} continue without it.",
+        GroupSet::FOUR.without(KILLED_GROUP)
+    );
+    Ok(())
 }
 
 fn print_results(
@@ -113,6 +132,7 @@ fn print_results(
     genesis_epoch: Epoch,
     epoch_count: u32,
     mut output: Option<File>,
+    after_result: impl Fn(Epoch) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let parameters = traffic.get_parameters();
     let epoch_length = Duration::from_secs(parameters.epoch_seconds.into());
@@ -142,6 +162,7 @@ fn print_results(
             verdict.differences.join("; ")
         );
         write_result(&mut io::stdout().lock(), result, latency.as_secs_f64())?;
+        after_result(Epoch(epoch))?;
     }
     Ok(())
 }

@@ -111,15 +111,17 @@ pub struct RunningProcess {
 }
 
 impl RunningProcess {
-    /// Makes the supervisor ignore an exit of this process, and restart it at `unix_millis`.
-    pub fn request_restart(
-        &self,
-        cluster: &ClusterDirectory,
-        unix_millis: u64,
-    ) -> anyhow::Result<()> {
+    /// Kills this process, and makes the supervisor restart it at `unix_millis`.
+    pub fn kill_until(&self, cluster: &ClusterDirectory, unix_millis: u64) -> anyhow::Result<()> {
         let path = self.get_restart_path(cluster);
         fs::write(&path, unix_millis.to_string())
-            .with_context(|| format!("cannot write {}", path.display()))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        self.send_signal(Signal::SIGKILL)
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
+        kill(Pid::from_raw(self.pid as i32), signal)
+            .with_context(|| format!("cannot send {signal} to {}", self.name))
     }
 
     fn get_restart_path(&self, cluster: &ClusterDirectory) -> PathBuf {
@@ -128,6 +130,15 @@ impl RunningProcess {
 }
 
 impl ProcessList {
+    /// Returns the nodes of `group` on this machine.
+    pub fn read_group(
+        cluster: &ClusterDirectory,
+        group: GroupId,
+    ) -> anyhow::Result<Vec<RunningProcess>> {
+        let processes = Self::read_file(cluster)?.processes.into_iter();
+        Ok(processes.filter(|process| process.group == Some(group)).collect())
+    }
+
     pub fn read_file(cluster: &ClusterDirectory) -> anyhow::Result<Self> {
         let path = cluster.get_path().join(PROCESS_LIST_FILE);
         sodalis_host::parse_file(&path, |text| serde_json::from_str(text))

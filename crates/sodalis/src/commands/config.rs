@@ -1,6 +1,6 @@
 //! `sodalis config`.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
@@ -32,7 +32,9 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
     let (role, connection) = if table.contains_key("group") || table.contains_key("voters") {
         let config = NodeConfig::read_file(&file)?;
         config.create_replica_config().validate_fields()?;
-        ("node", check_keys(&file, Party::Group(config.group), &config.key_directory)?)
+        let connection = check_keys(&file, Party::Group(config.group), &config.key_directory)?;
+        check_node_address(&config, &connection)?;
+        ("node", connection)
     } else if table.contains_key("gateway") {
         check_exporters(&CollectorConfig::read_file(&file)?.collector)?;
         ("collector", Connection::open_with_config(&file)?)
@@ -88,6 +90,29 @@ fn get_history(connection: &Connection) -> (Arc<Consortium>, Epoch) {
     let histories = connection.get_histories();
     let history = histories.find_extension().unwrap_or(&histories.accepted);
     (history.clone(), history.get_epoch_at(sodalis_host::get_unix_millis()))
+}
+
+/// Fails if no process would connect to the node's `address`, so that it could never join its group.
+fn check_node_address(config: &NodeConfig, connection: &Connection) -> anyhow::Result<()> {
+    let NodeConfig { group, address, .. } = config;
+    let (history, epoch) = get_history(connection);
+    let versions = history.list_group_versions(*group, epoch);
+    let networks =
+        IpNet::aggregate(&versions.flat_map(|it| it.groups[*group].networks.clone()).collect());
+    match address.to_socket_addrs() {
+        Ok(resolved) => ensure!(
+            resolved
+                .map(|socket| socket.ip().to_canonical())
+                .any(|ip| networks.iter().any(|network| network.contains(&ip))),
+            "address {address} is outside the networks of group {group}, {networks:?}, so no \
+             process would connect to it"
+        ),
+        // The administration machine may have other name servers than the nodes.
+        Err(error) => {
+            eprintln!("warning: cannot check address {address} against {networks:?}: {error}")
+        }
+    }
+    Ok(())
 }
 
 /// Finds the settings with which a gateway starts, but cannot do its job.

@@ -535,3 +535,26 @@ fn config_check_names_what_would_keep_a_gateway_from_its_job() {
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[test]
+fn config_check_refuses_a_node_outside_the_networks_of_its_group() {
+    let (mut guide, _) = set_up_member();
+    fs::copy(guide.get_path("m1/consortium.toml"), guide.get_path("a/consortium.toml")).unwrap();
+    let [first, second, third] = [1, 2, 3].map(|machine| guide.get_host(machine));
+    for (host, is_inside) in [(&*guide.get_host(4), true), ("127.0.0.1", false)] {
+        let variables = [
+            ("GROUP", "a"),
+            ("NODE", "a4"),
+            ("HOST", host),
+            ("HOST1", &first),
+            ("HOST2", &second),
+            ("HOST3", &third),
+        ];
+        match guide.try_block("a", ("Set up a node", 0), &variables) {
+            Ok(_) => assert!(is_inside, "{host} is accepted"),
+            Err(error) => {
+                assert!(!is_inside && error.contains("outside the networks of group a"), "{error}")
+            }
+        }
+    }
+}
