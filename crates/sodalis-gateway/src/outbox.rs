@@ -25,7 +25,7 @@ const OUTBOX_DIRECTORY: &str = "outbox-v1";
 const ARCHIVE_DIRECTORY: &str = "submissions-v1";
 const ALARM_DIRECTORY: &str = "alarms-v1";
 const FIRST_EPOCH_PATH: &str = "first-epoch-v1.json";
-const SHARES_FORMAT_TAG: &[u8] = b"sodalis outbox 2\n";
+const SHARES_FORMAT_TAG: &[u8] = b"sodalis outbox 3\n";
 
 /// The evidence of a [`Violation`], which anyone with `consortium.toml` can verify.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

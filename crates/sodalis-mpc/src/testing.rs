@@ -53,8 +53,21 @@ pub fn run_parties<T>(run_party: impl AsyncFn(PartyIndex, MemoryChannel) -> T) -
 
 /// Returns the inputs of `party` for `shard`. `shares` is indexed by member, then by shard.
 pub fn list_inputs(shares: &[Vec<SplitShard>], shard: usize, party: PartyIndex) -> Vec<ShardInput> {
+    list_triple_inputs(shares, shard, [0, 1, 2], party)
+}
+
+/// Like [`list_inputs`], for an evaluation by the groups with `group_indices`.
+pub fn list_triple_inputs(
+    shares: &[Vec<SplitShard>],
+    shard: usize,
+    group_indices: [usize; 3],
+    party: PartyIndex,
+) -> Vec<ShardInput> {
+    let group_index = group_indices[party.to_usize()];
     let create_input = |split: &SplitShard| {
-        split.descriptor.create_input(&[0; 32], shard, split.select_shares(party.to_usize()))
+        let blobs = split.select_shares(group_index);
+        let shares = split.descriptor.create_shares(&[0; 32], shard, group_index, blobs);
+        shares.fold_components(group_indices)
     };
     shares.iter().map(|shards| create_input(&shards[shard])).collect()
 }

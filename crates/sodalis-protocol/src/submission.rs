@@ -1,10 +1,10 @@
 //! A member's signed submission header, and a group's signed answer to it.
 
 use serde::{Deserialize, Serialize};
-use sodalis_sketch::ShardDescriptor;
+use sodalis_sketch::{ShardDescriptor, Sharing, get_missing_component};
 
 use crate::{
-    Consortium, Digest, Epoch, Gap, GroupId, Name, Party, SignatureError, Signed, Statement,
+    Configuration, Triple, Consortium, Digest, Epoch, Gap, GroupId, Name, Party, SignatureError, Signed, Statement,
 };
 
 /// A gateway sends each shard on schedule, and a fresh one if it falls behind.
@@ -80,21 +80,19 @@ pub fn compute_shard_ids(
     indexed.map(|(shard, descriptor)| Digest(descriptor.compute_id(&context, shard))).collect()
 }
 
-/// Returns the share component that `member` sends explicitly; the other two are seeds.
+/// Returns the one of `primaries` that gets only seeds from the member with `member_index`.
 ///
-/// It rotates by member index, so that all groups receive the same number of bytes.
-pub fn find_explicit_component(
-    consortium: &Consortium,
-    epoch: Epoch,
-    member: &Name,
-) -> Option<usize> {
-    let members = &consortium.get_configuration(epoch).members;
-    members.keys().position(|name| name == member).map(compute_explicit_component)
+/// It rotates by member, so that all primaries receive the same number of bytes.
+pub fn choose_seed_group(member_index: usize, primaries: Triple) -> GroupId {
+    primaries.get_groups()[(member_index + 1) % 3]
 }
 
-/// The same for the member with `member_index` in its configuration.
-pub fn compute_explicit_component(member_index: usize) -> usize {
-    member_index % 3
+/// Returns how `member` splits its shards for an upload to `primaries`.
+pub fn choose_sharing(configuration: &Configuration, member: &Name, primaries: Triple) -> Sharing {
+    let member_index = configuration.members.range(..member.clone()).count();
+    let group_count = configuration.get_groups().len();
+    let seed_group = choose_seed_group(member_index, primaries);
+    Sharing::new(group_count, get_missing_component(group_count, seed_group.get_index()))
 }
 
 /// A group's permanent decision about one submission.

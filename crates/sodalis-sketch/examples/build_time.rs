@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sodalis_sketch::{
+use sodalis_sketch::{Sharing, 
     Attributes, Layout, LayoutParameters, Parallelism, Report, SecretLimits, SketchBuilder,
     split_shard,
 };
@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let start = Instant::now();
         let builder = SketchBuilder::new(&layout, &[&report], Some(secrets), parallelism);
         let build_shard = |&shard: &usize| {
-            split_shard(&builder.build_shard(shard), 0, &[3; 32]);
+            split_shard(&builder.build_shard(shard), Sharing::new(3, 0), &[3; 32]);
             start.elapsed()
         };
         let order = layout.list_upload_order();

@@ -1,21 +1,24 @@
 //! The public description of a split shard, and the check of its blobs against it.
 
-use std::fmt;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::sharing::{HEADER_SIZE, check_shard};
-use crate::{COMPONENT_COUNT, Layout, ShareError, TableSeed, get_component_size, open_component};
+use crate::{
+    GroupShares, Layout, ShareError, TableSeed, get_component_size, list_held_components,
+    open_component,
+};
 
 pub type Commitment = [u8; 32];
 
-/// What all three groups receive with a shard. Groups that hold equal ids hold consistent shares.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What every group receives with a shard. Groups that hold equal ids hold consistent shares.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardDescriptor {
     pub table_seed: TableSeed,
+    /// The index of the component that is not a seed.
+    pub explicit_component: usize,
     /// For each component, a salted hash of its blob without the density witness.
-    pub commitments: [Commitment; COMPONENT_COUNT],
+    pub commitments: Vec<Commitment>,
     /// A salted hash of the explicit component's witness, which depends on `commitments`.
     pub witness_commitment: Commitment,
 }
@@ -27,83 +30,84 @@ pub struct ShardPosition<'a> {
     /// A hash of the consortium, epoch and member.
     pub context: [u8; 32],
     pub shard: usize,
-    pub explicit_component: usize,
-}
-
-/// One group's shares of one member's shard, from [`ShardDescriptor::check_shares`].
-#[derive(Clone)]
-pub struct ShardInput {
-    pub id: [u8; 32],
-    pub table_seed: TableSeed,
-    /// Selects the root cells of the density check.
-    pub sample_seed: [u8; 32],
-    /// The blobs of components `i` and `i + 1`, for group `i`.
-    pub shares: [Bytes; 2],
-}
-
-impl fmt::Debug for ShardInput {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("ShardInput(<redacted>)")
-    }
+    /// The number of groups in the epoch, which is also the number of components.
+    pub group_count: usize,
 }
 
 impl ShardDescriptor {
-    /// Returns the descriptor that `blobs` match, whatever they contain. They must have their sizes.
-    pub fn from_blobs(
-        position: &ShardPosition,
-        table_seed: TableSeed,
-        blobs: [&[u8]; COMPONENT_COUNT],
-    ) -> Self {
-        let ShardPosition { layout, ref context, shard, explicit_component } = *position;
-        let start = HEADER_SIZE + layout.get_shard_size(shard);
-        Self {
-            table_seed,
-            commitments: compute_commitments(context, shard, blobs, start),
-            witness_commitment: compute_witness_commitment(blobs[explicit_component], start),
-        }
+    /// Recomputes the commitments, so that `blobs` match them whatever they contain. The blobs must
+    /// have their sizes.
+    pub fn commit_to_blobs(&mut self, position: &ShardPosition, blobs: &[impl AsRef<[u8]>]) {
+        let start = HEADER_SIZE + position.layout.get_shard_size(position.shard);
+        self.commitments = compute_commitments(&position.context, position.shard, blobs, start);
+        self.witness_commitment =
+            compute_witness_commitment(blobs[self.explicit_component].as_ref(), start);
     }
 
     /// Returns a hash of every field, of `context` and of `shard`.
     pub fn compute_id(&self, context: &[u8; 32], shard: usize) -> [u8; 32] {
-        let mut hasher = blake3::Hasher::new_derive_key("sodalis shard id v1");
+        let mut hasher = blake3::Hasher::new_derive_key("sodalis shard id v2");
         hasher.update(context).update(&(shard as u64).to_le_bytes()).update(&self.table_seed);
-        hasher.update(self.commitments.as_flattened()).update(&self.witness_commitment);
+        hasher.update(&(self.explicit_component as u64).to_le_bytes());
+        hasher.update(&self.witness_commitment).update(self.commitments.as_flattened());
         hasher.finalize().into()
     }
 
-    /// Checks the blobs of components `group_index` and `group_index + 1`. Hashes both.
+    /// Checks the `blobs` of [`list_held_components`] for the group with `group_index`. Hashes them.
     pub fn check_shares(
         &self,
         position: &ShardPosition,
         group_index: usize,
-        shares: [Bytes; 2],
-    ) -> Result<ShardInput, ShareError> {
-        for (blob, component) in shares.iter().zip(group_index..) {
-            self.check_component(position, component % COMPONENT_COUNT, blob)?;
+        blobs: Vec<Bytes>,
+    ) -> Result<GroupShares, ShareError> {
+        let components = list_held_components(position.group_count, group_index);
+        let (shard, expected, actual) = (position.shard, components.len(), blobs.len());
+        if actual != expected {
+            return Err(ShareError::WrongBlobCount { shard, expected, actual });
         }
-        Ok(self.create_input(&position.context, position.shard, shares))
+        for (blob, component) in blobs.iter().zip(components) {
+            self.check_component(position, component, blob)?;
+        }
+        Ok(self.create_shares(&position.context, shard, group_index, blobs))
     }
 
-    /// Returns what [`Self::check_shares`] does, for `shares` that have passed it before.
-    pub fn create_input(&self, context: &[u8; 32], shard: usize, shares: [Bytes; 2]) -> ShardInput {
-        ShardInput {
+    /// Returns what [`Self::check_shares`] does, for `blobs` that have passed their checks before.
+    pub fn create_shares(
+        &self,
+        context: &[u8; 32],
+        shard: usize,
+        group_index: usize,
+        blobs: Vec<Bytes>,
+    ) -> GroupShares {
+        GroupShares {
             id: self.compute_id(context, shard),
             table_seed: self.table_seed,
             sample_seed: compute_sample_seed(&self.commitments),
-            shares,
+            group_index,
+            blobs,
         }
     }
 
     /// Checks the size, format and commitments of `blob`. [`open_component`] accepts every blob that
-    /// passes.
+    /// passes. `component` must be below `position.group_count`.
     pub fn check_component(
         &self,
         position: &ShardPosition,
         component: usize,
         blob: &[u8],
     ) -> Result<(), ShareError> {
-        let ShardPosition { layout, ref context, shard, explicit_component } = *position;
+        let ShardPosition { layout, ref context, shard, group_count } = *position;
         check_shard(layout, shard)?;
+        let (component_count, explicit_component) =
+            (self.commitments.len(), self.explicit_component);
+        if component_count != group_count || explicit_component >= group_count {
+            return Err(ShareError::WrongSharing {
+                shard,
+                component_count,
+                explicit_component,
+                group_count,
+            });
+        }
         let is_explicit = component == explicit_component;
         let expected = get_component_size(layout, shard, is_explicit);
         if blob.len() != expected {
@@ -123,12 +127,13 @@ impl ShardDescriptor {
 pub(crate) fn compute_commitments(
     context: &[u8; 32],
     shard: usize,
-    blobs: [&[u8]; COMPONENT_COUNT],
+    blobs: &[impl AsRef<[u8]>],
     witness_start: usize,
-) -> [Commitment; COMPONENT_COUNT] {
-    std::array::from_fn(|component| {
-        compute_commitment(context, shard, component, blobs[component], witness_start)
-    })
+) -> Vec<Commitment> {
+    let indexed = blobs.iter().map(AsRef::as_ref).enumerate();
+    indexed
+        .map(|(component, blob)| compute_commitment(context, shard, component, blob, witness_start))
+        .collect()
 }
 
 fn compute_commitment(
@@ -150,6 +155,6 @@ pub(crate) fn compute_witness_commitment(explicit_blob: &[u8], witness_start: us
     hasher.finalize().into()
 }
 
-pub(crate) fn compute_sample_seed(commitments: &[Commitment; COMPONENT_COUNT]) -> [u8; 32] {
+pub(crate) fn compute_sample_seed(commitments: &[Commitment]) -> [u8; 32] {
     blake3::derive_key("sodalis density sample v2", commitments.as_flattened())
 }

@@ -27,18 +27,22 @@ impl Keystream {
         Self { key: Box::new(key), first_counter }
     }
 
+    /// Returns the cipher, positioned at the block that contains byte `offset`.
+    fn seek_cipher(&self, offset: usize) -> CtrCore<&Aes128Enc, Ctr32BE> {
+        let mut stream = CtrCore::inner_iv_init(&*self.key, &self.first_counter.into());
+        stream.set_block_pos((offset / BLOCK_SIZE) as u32);
+        stream
+    }
+
     /// Overwrites `output` with the keystream from byte `offset` on.
     pub fn write_bytes(&self, offset: usize, output: &mut [u8]) {
-        let mut stream =
-            CtrCore::<_, Ctr32BE>::inner_iv_init(&*self.key, &self.first_counter.into());
-        stream.set_block_pos((offset / BLOCK_SIZE) as u32);
-        let head_size = output.len().min(offset.next_multiple_of(BLOCK_SIZE) - offset);
-        let (head, rest) = output.split_at_mut(head_size);
+        let mut stream = self.seek_cipher(offset);
+        let (head, rest) = split_at_block_boundary(offset, output);
         let (blocks, tail) = Array::slice_as_chunks_mut(rest);
         let mut block = Array::default();
         if !head.is_empty() {
             stream.write_keystream_block(&mut block);
-            head.copy_from_slice(&block[offset % BLOCK_SIZE..][..head_size]);
+            head.copy_from_slice(&block[offset % BLOCK_SIZE..][..head.len()]);
         }
         stream.write_keystream_blocks(blocks);
         if !tail.is_empty() {
@@ -47,11 +51,28 @@ impl Keystream {
         }
     }
 
-    /// XORs the start of the keystream into `data`.
-    pub fn xor_into(&self, data: &mut [u8]) {
-        CtrCore::<_, Ctr32BE>::inner_iv_init(&*self.key, &self.first_counter.into())
-            .apply_keystream_partial(data.into());
+    /// XORs the keystream from byte `offset` on into `data`.
+    pub fn xor_into(&self, offset: usize, data: &mut [u8]) {
+        let mut stream = self.seek_cipher(offset);
+        let (head, rest) = split_at_block_boundary(offset, data);
+        if !head.is_empty() {
+            let mut block = Array::default();
+            stream.write_keystream_block(&mut block);
+            xor_bytes(head, &block[offset % BLOCK_SIZE..]);
+        }
+        stream.apply_keystream_partial(rest.into());
     }
+}
+
+/// Splits `data`, which starts at byte `offset`, before its first whole block.
+fn split_at_block_boundary(offset: usize, data: &mut [u8]) -> (&mut [u8], &mut [u8]) {
+    data.split_at_mut(data.len().min(offset.next_multiple_of(BLOCK_SIZE) - offset))
+}
+
+/// XORs the first `target.len()` bytes of `source` into `target`.
+pub(crate) fn xor_bytes(target: &mut [u8], source: &[u8]) {
+    let source = &source[..target.len()];
+    target.iter_mut().zip(source).for_each(|(byte, other)| *byte ^= other);
 }
 
 #[cfg(test)]
@@ -69,12 +90,12 @@ mod tests {
         key.less_safe_encrypt(&mut expected, EncryptionContext::Iv128(counter.into())).unwrap();
         let keystream = Keystream::new(&seed, &salt);
         for length in [0, 1, 15, 16, 17, 1024, 4500] {
-            let mut bytes = vec![0; length];
-            keystream.xor_into(&mut bytes);
-            assert_eq!(bytes, expected[..length], "length={length}");
             for offset in [0, 3, 16, 47] {
+                let mut bytes = vec![0xff; length];
                 keystream.write_bytes(offset, &mut bytes);
                 assert_eq!(bytes, expected[offset..][..length], "offset={offset} length={length}");
+                keystream.xor_into(offset, &mut bytes);
+                assert_eq!(bytes, vec![0; length], "offset={offset} length={length}");
             }
         }
     }

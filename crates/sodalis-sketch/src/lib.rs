@@ -11,6 +11,7 @@ mod density;
 mod descriptor;
 mod findings;
 mod flags;
+mod folding;
 mod hash;
 mod keystream;
 mod layout;
@@ -32,11 +33,12 @@ pub use build::{
     CountBaselines, Overflow, SecretLimits, SketchBuilder, build_sketch, build_sketch_in_parallel,
 };
 pub use density::DensityCheck;
-pub use descriptor::{Commitment, ShardDescriptor, ShardInput, ShardPosition};
+pub use descriptor::{Commitment, ShardDescriptor, ShardPosition};
 pub use findings::{
     Findings, FindingsError, InvalidShard, Source, get_member_band, list_upper_bands,
 };
 pub use flags::{Flag, FlagSet};
+pub use folding::{GroupShares, ShardInput};
 pub use layout::{ActivityLayout, FamilyLayout, Layout, RowField, ShardLayout};
 pub use lookup::Lookup;
 pub use parallel::Parallelism;
@@ -46,7 +48,7 @@ pub use reader::ShardReader;
 pub use report::{Report, Vote};
 pub use secret::SecretBuffer;
 pub use sharing::{
-    COMPONENT_COUNT, ShareError, SplitShard, create_filler_shard, get_component_size,
+    ShareError, Sharing, get_missing_component, list_held_components, open_folded_component, SplitShard, create_filler_shard, get_component_size,
     open_component, split_shard, split_sketch,
 };
 pub use sketch::{Shard, Sketch, TableSeed};

@@ -3,13 +3,17 @@
 
 use std::ops::Range;
 
-use crate::keystream::{BLOCK_SIZE, Keystream};
+use crate::keystream::{BLOCK_SIZE, Keystream, xor_bytes};
 
 /// A separate call of the cipher takes about as long as expanding this many more bytes.
 const BYTES_PER_CIPHER_CALL: usize = 256;
 
-/// A shard, or one component of it. A seed is expanded only where it is read.
-pub struct ShardReader<'a>(Contents<'a>);
+/// A shard, or the XOR of some of its components. A seed is expanded only where it is read.
+pub struct ShardReader<'a> {
+    first: Contents<'a>,
+    /// The components that each read XORs into `first`.
+    folded: Vec<Contents<'a>>,
+}
 
 enum Contents<'a> {
     Explicit(&'a [u8]),
@@ -18,18 +22,31 @@ enum Contents<'a> {
 
 impl<'a> ShardReader<'a> {
     pub fn from_bytes(bytes: &'a [u8]) -> Self {
-        Self(Contents::Explicit(bytes))
+        Self { first: Contents::Explicit(bytes), folded: Vec::new() }
     }
 
     pub(crate) fn from_keystream(keystream: Keystream) -> Self {
-        Self(Contents::Seed(keystream))
+        Self { first: Contents::Seed(keystream), folded: Vec::new() }
+    }
+
+    /// Returns a reader of the XOR of `self` and `other`.
+    pub(crate) fn fold_component(mut self, other: Self) -> Self {
+        self.folded.push(other.first);
+        self.folded.extend(other.folded);
+        self
     }
 
     /// Overwrites `output` with the bytes from `offset` on.
     pub fn read_bytes(&self, offset: usize, output: &mut [u8]) {
-        match &self.0 {
+        match &self.first {
             Contents::Explicit(bytes) => output.copy_from_slice(&bytes[offset..][..output.len()]),
             Contents::Seed(keystream) => keystream.write_bytes(offset, output),
+        }
+        for contents in &self.folded {
+            match contents {
+                Contents::Explicit(bytes) => xor_bytes(output, &bytes[offset..]),
+                Contents::Seed(keystream) => keystream.xor_into(offset, output),
+            }
         }
     }
 
@@ -48,7 +65,7 @@ impl<'a> ShardReader<'a> {
         window_size: usize,
         scratch: &'b mut [u8],
     ) -> &'b [u8] {
-        if let Contents::Explicit(bytes) = self.0 {
+        if let Contents::Explicit(bytes) = self.first && self.folded.is_empty() {
             return &bytes[range];
         }
         let output = &mut scratch[..range.len()];

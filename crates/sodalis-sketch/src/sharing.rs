@@ -1,39 +1,79 @@
 //! Replicated additive sharing over GF(2).
 //!
-//! Each shard is `x0 ^ x1 ^ x2`, and group `i` holds components `i` and `i + 1`. Two components
-//! are AES-128-CTR seeds, and one is explicit. A component's blob is a format byte, a salt, and
-//! either the seed or the shard's bytes and density witness. The salt is known only to the
-//! component's two holders; without it, the holder of both seeds could test a guessed shard against
-//! the explicit component's commitment.
+//! A shard is the XOR of `n` components, where `n` is the number of groups. Group `i` holds all
+//! components except `i - 1` (modulo `n`). One component is explicit, and the others are
+//! AES-128-CTR seeds. A component's blob is a format byte, a salt, and either the seed or the
+//! shard's bytes and density witness. Only the component's holders know the salt. Without it, the
+//! group that holds every seed could test a guessed shard against the explicit component's
+//! commitment.
 
 use std::fmt;
 
 use bytes::Bytes;
 
 use crate::descriptor::{compute_commitments, compute_sample_seed, compute_witness_commitment};
-use crate::keystream::{Keystream, SEED_SIZE};
+use crate::keystream::{Keystream, SEED_SIZE, xor_bytes};
 use crate::sketch::{fill_random, generate_table_seed};
 use crate::{Layout, SecretBuffer, Shard, ShardDescriptor, ShardReader, Sketch};
-
-pub const COMPONENT_COUNT: usize = 3;
 
 const SEED_FORMAT: u8 = 3;
 const EXPLICIT_FORMAT: u8 = 4;
 const SALT_SIZE: usize = 32;
 pub(crate) const HEADER_SIZE: usize = 1 + SALT_SIZE;
 
-/// All three components of one shard, which together disclose it.
+/// The public parameters with which a shard is split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sharing {
+    component_count: usize,
+    explicit_component: usize,
+}
+
+impl Sharing {
+    /// `component_count` is the number of groups.
+    ///
+    /// # Panics
+    ///
+    /// If `component_count` is below 3, or `explicit_component` is not below `component_count`.
+    pub fn new(component_count: usize, explicit_component: usize) -> Self {
+        assert!(
+            component_count >= 3 && explicit_component < component_count,
+            "component_count is {component_count} and explicit_component is {explicit_component}"
+        );
+        Self { component_count, explicit_component }
+    }
+}
+
+/// Returns the only component that the group with `group_index` does not hold.
+pub fn get_missing_component(group_count: usize, group_index: usize) -> usize {
+    (group_index + group_count - 1) % group_count
+}
+
+/// Returns the components of the group with `group_index`, in the order of its blobs.
+pub fn list_held_components(
+    group_count: usize,
+    group_index: usize,
+) -> impl ExactSizeIterator<Item = usize> + Clone {
+    (0..group_count - 1).map(move |offset| (group_index + offset) % group_count)
+}
+
+/// All components of one shard, which together disclose it.
 #[derive(Clone)]
 pub struct SplitShard {
     pub descriptor: ShardDescriptor,
     /// Indexed by component. A blob's memory is zeroized when its last reference is dropped.
-    pub blobs: [Bytes; COMPONENT_COUNT],
+    pub blobs: Vec<Bytes>,
 }
 
 impl SplitShard {
-    /// Returns the blobs of components `group_index` and `group_index + 1`.
-    pub fn select_shares(&self, group_index: usize) -> [Bytes; 2] {
-        [group_index, (group_index + 1) % COMPONENT_COUNT].map(|index| self.blobs[index].clone())
+    /// Returns the blobs of [`list_held_components`] for the group with `group_index`.
+    pub fn select_shares(&self, group_index: usize) -> Vec<Bytes> {
+        let components = list_held_components(self.blobs.len(), group_index);
+        components.map(|component| self.blobs[component].clone()).collect()
+    }
+
+    /// Returns whether the group with `group_index` lacks the explicit component.
+    pub fn has_only_seeds(&self, group_index: usize) -> bool {
+        get_missing_component(self.blobs.len(), group_index) == self.descriptor.explicit_component
     }
 }
 
@@ -47,6 +87,18 @@ impl fmt::Debug for SplitShard {
 pub enum ShareError {
     #[error("shard {shard} does not exist in a layout of {shard_count} shards")]
     UnknownShard { shard: usize, shard_count: usize },
+    #[error(
+        "the descriptor of shard {shard} has {component_count} components and the explicit \
+         component {explicit_component}, but there are {group_count} groups"
+    )]
+    WrongSharing {
+        shard: usize,
+        component_count: usize,
+        explicit_component: usize,
+        group_count: usize,
+    },
+    #[error("received {actual} components of shard {shard}, expected {expected}")]
+    WrongBlobCount { shard: usize, expected: usize, actual: usize },
     #[error("component {component} of shard {shard} has {actual} bytes, expected {expected}")]
     WrongSize { shard: usize, component: usize, expected: usize, actual: usize },
     #[error("component {component} of shard {shard} does not match its commitment")]
@@ -57,42 +109,40 @@ pub enum ShareError {
 
 /// Splits `shard` with fresh seeds and salts from the operating system. `context` is a hash of the
 /// consortium, epoch and member. The time does not depend on the votes.
-pub fn split_shard(shard: &Shard, explicit_component: usize, context: &[u8; 32]) -> SplitShard {
-    assert!(explicit_component < COMPONENT_COUNT, "explicit_component is {explicit_component}");
+pub fn split_shard(shard: &Shard, sharing: Sharing, context: &[u8; 32]) -> SplitShard {
+    let Sharing { component_count, explicit_component } = sharing;
     let witness_start = HEADER_SIZE + shard.bytes.len();
     let blob_size = witness_start + shard.density_check.get_witness_size();
     let mut explicit_blob = create_blob(EXPLICIT_FORMAT, HEADER_SIZE, blob_size);
     explicit_blob[HEADER_SIZE..witness_start].copy_from_slice(&shard.bytes);
-    let [first_seed_blob, second_seed_blob] = [HEADER_SIZE + SEED_SIZE; 2].map(|size| {
-        let seed_blob = create_blob(SEED_FORMAT, size, size);
-        create_keystream(&seed_blob).xor_into(&mut explicit_blob[HEADER_SIZE..]);
+    let create_seed_blob = |_| {
+        let seed_blob = create_blob(SEED_FORMAT, HEADER_SIZE + SEED_SIZE, HEADER_SIZE + SEED_SIZE);
+        create_keystream(&seed_blob).xor_into(0, &mut explicit_blob[HEADER_SIZE..]);
         seed_blob
-    });
-    let mut blobs = [explicit_blob, first_seed_blob, second_seed_blob];
-    blobs.rotate_right(explicit_component);
+    };
+    let mut blobs = Vec::from_iter((1..component_count).map(create_seed_blob));
+    blobs.insert(explicit_component, explicit_blob);
 
-    let blob_slices = blobs.each_ref().map(|blob| &blob[..]);
-    let commitments = compute_commitments(context, shard.index, blob_slices, witness_start);
+    let commitments = compute_commitments(context, shard.index, &blobs, witness_start);
     let witness =
         shard.density_check.compute_witness(&compute_sample_seed(&commitments), &shard.bytes);
     let explicit_blob = &mut blobs[explicit_component];
-    let masks = explicit_blob[witness_start..].iter_mut();
-    masks.zip(witness.iter()).for_each(|(mask, byte)| *mask ^= byte);
+    xor_bytes(&mut explicit_blob[witness_start..], &witness);
     let witness_commitment = compute_witness_commitment(explicit_blob, witness_start);
     let table_seed = shard.table_seed;
     SplitShard {
-        descriptor: ShardDescriptor { table_seed, commitments, witness_commitment },
-        blobs: blobs.map(Bytes::from_owner),
+        descriptor: ShardDescriptor { table_seed, explicit_component, commitments, witness_commitment },
+        blobs: blobs.into_iter().map(Bytes::from_owner).collect(),
     }
 }
 
 /// Applies [`split_shard`] to every shard.
 pub fn split_sketch(
     sketch: &Sketch,
-    explicit_component: usize,
+    sharing: Sharing,
     context: &[u8; 32],
 ) -> Vec<SplitShard> {
-    sketch.shards.iter().map(|shard| split_shard(shard, explicit_component, context)).collect()
+    sketch.shards.iter().map(|shard| split_shard(shard, sharing, context)).collect()
 }
 
 /// Returns shares to send in the slot of a shard that is not ready. Each group's two components are
@@ -100,10 +150,10 @@ pub fn split_sketch(
 pub fn create_filler_shard(
     layout: &Layout,
     shard: usize,
-    explicit_component: usize,
+    sharing: Sharing,
     context: &[u8; 32],
 ) -> SplitShard {
-    split_shard(&Shard::new(layout, shard, generate_table_seed()), explicit_component, context)
+    split_shard(&Shard::new(layout, shard, generate_table_seed()), sharing, context)
 }
 
 /// Returns `size` bytes: `format`, random bytes up to `random_end`, and zeros.
@@ -148,4 +198,15 @@ pub fn open_component<'a>(
         }
         _ => Err(ShareError::UnknownFormat { shard, size: blob.len() }),
     }
+}
+
+/// Returns a reader of the XOR of the components that `blobs` stand for.
+pub fn open_folded_component<'a>(
+    layout: &Layout,
+    shard: usize,
+    blobs: &'a [Bytes],
+) -> Result<ShardReader<'a>, ShareError> {
+    let mut readers = blobs.iter().map(|blob| open_component(layout, shard, blob));
+    let first = readers.next().unwrap_or(Err(ShareError::UnknownFormat { shard, size: 0 }))?;
+    readers.try_fold(first, |sum, reader| Ok(sum.fold_component(reader?)))
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sodalis_protocol::submission::{compute_share_context, find_explicit_component};
+use sodalis_protocol::submission::{choose_sharing, compute_share_context};
 use sodalis_protocol::{
-    Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey,
+    Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey, Triple,
 };
 use sodalis_sketch::{
-    CountBaselines, Layout, Level, Overflow, Parallelism, Report, SecretLimits, SketchBuilder,
+    CountBaselines, Layout, Level, Overflow, Parallelism, Report, SecretLimits, Sharing, SketchBuilder,
     SplitShard, create_filler_shard, split_shard,
 };
 
@@ -45,30 +45,32 @@ pub trait PartSink: Sync {
 pub struct SubmissionBuilder {
     pub consortium: Arc<Consortium>,
     pub epoch: Epoch,
+    /// The groups over which the upload's bytes are balanced.
+    pub primaries: Triple,
     member: Name,
     layout: Layout,
-    explicit_component: usize,
+    sharing: Sharing,
     context: [u8; 32],
 }
 
 impl SubmissionBuilder {
-    pub fn new(consortium: Arc<Consortium>, member: Name, epoch: Epoch) -> Self {
+    pub fn new(consortium: Arc<Consortium>, member: Name, epoch: Epoch, primaries: Triple) -> Self {
         Self {
             layout: consortium.get_configuration(epoch).create_layout(epoch),
-            // For an unknown member, signing reports the error.
-            explicit_component: find_explicit_component(&consortium, epoch, &member).unwrap_or(0),
+            sharing: choose_sharing(consortium.get_configuration(epoch), &member, primaries),
             context: compute_share_context(&consortium, epoch, &member),
             consortium,
             epoch,
+            primaries,
             member,
         }
     }
 
     /// Returns a part without votes for each slot. No group can tell it from a real one.
     pub fn create_filler(&self) -> Vec<UploadPart> {
-        let Self { layout, explicit_component, context, .. } = self;
+        let Self { layout, sharing, context, .. } = self;
         let create_part = |shard_index| {
-            let shard = create_filler_shard(layout, shard_index, *explicit_component, context);
+            let shard = create_filler_shard(layout, shard_index, *sharing, context);
             UploadPart { shard_index, shard, completion: None }
         };
         layout.list_upload_order().into_iter().map(create_part).collect()
@@ -98,7 +100,7 @@ impl SubmissionBuilder {
         let secrets = SecretLimits::new(&self.layout, &limit_key, baselines.lock().clone());
         let sketch = SketchBuilder::new(&self.layout, &[report], Some(secrets), parallelism);
         let build_shard =
-            |index| split_shard(&sketch.build_shard(index), self.explicit_component, &self.context);
+            |index| split_shard(&sketch.build_shard(index), self.sharing, &self.context);
         let mut order = self.layout.list_upload_order();
         // The last shard tells whether any other overflowed.
         let last_index = order.pop().expect("a layout has shards");

@@ -11,13 +11,13 @@ use std::fmt;
 use bytes::Bytes;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::submission::{
-    SubmissionHeader, compute_shard_ids, compute_share_context, find_explicit_component,
+    SubmissionHeader, compute_shard_ids, compute_share_context, choose_sharing,
 };
 use sodalis_protocol::{
-    Consortium, Digest, Epoch, Gap, Keyring, Name, SignatureError, Signed, Statement,
+    Consortium, Digest, Epoch, Gap, Keyring, Name, SignatureError, Signed, Statement, Triple,
 };
 use sodalis_sketch::{
-    COMPONENT_COUNT, ShardDescriptor, ShardPosition, Sketch, SplitShard, get_component_size,
+    ShardDescriptor, ShardPosition, Sketch, SplitShard, get_component_size,
     split_sketch,
 };
 
@@ -27,13 +27,13 @@ pub use schedule::{DEFAULT_NODE_MBIT_PER_SECOND, UploadSchedule, count_upload_by
 pub use scheduled_upload::{ScheduledUpload, UploadAction};
 pub use upload::{UploadSender, Uploader, list_configured_peers, list_current_peers};
 
-/// A signed header and all three components of every shard, which together disclose the sketch.
+/// A signed header and all components of every shard, which together disclose the sketch.
 pub struct Submission {
     pub header: Signed<SubmissionHeader>,
     pub id: Digest,
     pub descriptors: Vec<ShardDescriptor>,
     /// Indexed by shard, then by component.
-    pub components: Vec<[Bytes; COMPONENT_COUNT]>,
+    pub components: Vec<Vec<Bytes>>,
 }
 
 impl fmt::Debug for Submission {
@@ -52,10 +52,9 @@ impl Submission {
         epoch: Epoch,
         sketch: &Sketch,
     ) -> Result<Self, SignatureError> {
-        // For an unknown member, signing reports the error.
-        let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
+        let sharing = choose_sharing(consortium.get_configuration(epoch), member, Triple::ABC);
         let context = compute_share_context(consortium, epoch, member);
-        let shards = split_sketch(sketch, explicit_component, &context);
+        let shards = split_sketch(sketch, sharing, &context);
         Self::from_shards(consortium, keyring, member, epoch, shards, None)
     }
 
@@ -68,7 +67,7 @@ impl Submission {
         shards: Vec<SplitShard>,
         gap: Option<Gap>,
     ) -> Result<Self, SignatureError> {
-        let descriptors = Vec::from_iter(shards.iter().map(|shard| shard.descriptor));
+        let descriptors = Vec::from_iter(shards.iter().map(|shard| shard.descriptor.clone()));
         let header = SubmissionHeader {
             epoch,
             member: member.clone(),
@@ -86,7 +85,7 @@ impl Submission {
 
     pub fn get_shard(&self, shard_index: usize) -> SplitShard {
         let blobs = self.components[shard_index].clone();
-        SplitShard { descriptor: self.descriptors[shard_index], blobs }
+        SplitShard { descriptor: self.descriptors[shard_index].clone(), blobs }
     }
 
     /// Returns the parts of the stored form: a length, the header with the descriptors, the components.
@@ -110,14 +109,15 @@ impl Submission {
         let (epoch, member) = (header.epoch, &header.member);
         let shard_ids = compute_shard_ids(consortium, epoch, member, &descriptors);
         anyhow::ensure!(shard_ids == header.shard_ids, "a descriptor does not match the header");
-        let layout = consortium.get_configuration(epoch).create_layout(epoch);
-        let explicit_component = find_explicit_component(consortium, epoch, member).unwrap_or(0);
+        let configuration = consortium.get_configuration(epoch);
+        let (layout, group_count) =
+            (configuration.create_layout(epoch), configuration.get_groups().len());
         let context = compute_share_context(consortium, epoch, member);
-        let mut components = vec![<[Bytes; COMPONENT_COUNT]>::default(); descriptors.len()];
+        let mut components = vec![vec![Bytes::new(); group_count]; descriptors.len()];
         for (shard, descriptor) in descriptors.iter().enumerate() {
-            let position = ShardPosition { layout: &layout, context, shard, explicit_component };
+            let position = ShardPosition { layout: &layout, context, shard, group_count };
             for (component, blob) in components[shard].iter_mut().enumerate() {
-                let is_explicit = component == explicit_component;
+                let is_explicit = component == descriptor.explicit_component;
                 *blob = take_bytes(get_component_size(&layout, shard, is_explicit))?;
                 descriptor.check_component(&position, component, blob)?;
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Configuration, Name};
-use sodalis_sketch::{COMPONENT_COUNT, Layout, get_component_size};
+use sodalis_sketch::{Layout, get_component_size};
 
 /// The time from the first slot to the last, unless the rate needs more or the deadline allows
 /// less. The first shard waits for the whole report, and the others follow within about this time.
@@ -71,9 +71,9 @@ impl UploadSchedule {
         let Configuration { members, timing, first_epoch, .. } = configuration;
         let layout = configuration.create_layout(*first_epoch);
         let shard_sizes = (0..layout.get_shard_count()).map(|it| count_shard_bytes(&layout, it));
-        // A group holds two of the three components, of which only one is explicit.
+        // Two of the three primaries get the explicit component.
         let byte_count =
-            shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / COMPONENT_COUNT as u64;
+            shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / 3;
         // A transfer in the late slot takes at most as long as the other slots together.
         let last_slot = self.slots[self.slots.len() - 1];
         let end = self.late_slot.map_or(last_slot, |slot| slot + last_slot - self.slots[0]);
@@ -107,7 +107,7 @@ fn compute_transfer_time(byte_count: u64, mbit_per_second: NonZeroU32) -> Durati
     Duration::from_micros(8 * byte_count / u64::from(mbit_per_second.get()))
 }
 
-/// Returns the size of the shares for a group that gets the explicit component.
+/// Returns the size of the explicit components and of one seed for each shard.
 pub fn count_upload_bytes(layout: &Layout) -> u64 {
     (0..layout.get_shard_count()).map(|shard| count_shard_bytes(layout, shard)).sum()
 }

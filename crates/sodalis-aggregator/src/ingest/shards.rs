@@ -75,7 +75,7 @@ impl Ingest {
             {
                 let peer = create_peer(context.group, &node.address);
                 let (request, blobs) =
-                    (ForwardShard(checked.metadata.clone()), checked.input.shares.to_vec());
+                    (ForwardShard(checked.metadata.clone()), checked.shares.blobs.clone());
                 context.client.call_with_attachments(&peer, &request, blobs, COPY_TIMEOUT).await?;
                 return Ok(node.name.clone());
             }

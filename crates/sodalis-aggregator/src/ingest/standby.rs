@@ -103,9 +103,9 @@ impl Ingest {
         let (context, request) = (&self.context, ForwardShard(shard.metadata.clone()));
         let holder = Mutex::new(None);
         let send_copy = async |node: RosterNode| {
-            let (peer, blobs) = (create_peer(context.group, &node.address), &shard.input.shares);
+            let (peer, blobs) = (create_peer(context.group, &node.address), &shard.shares.blobs);
             let client = &context.client;
-            client.call_with_attachments(&peer, &request, blobs.to_vec(), COPY_TIMEOUT).await?;
+            client.call_with_attachments(&peer, &request, blobs.clone(), COPY_TIMEOUT).await?;
             *holder.lock() = Some(node);
             Ok(())
         };

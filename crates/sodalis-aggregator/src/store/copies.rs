@@ -21,7 +21,7 @@ use crate::replication::{count_durable_copies, write_copies};
 /// The shards that one node copies at a time. The others wait if the stall ends.
 pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 32;
 
-/// Makes the two attached components durable on the called node.
+/// Makes the attached components durable on the called node.
 #[derive(Serialize, Deserialize)]
 pub struct StoreCopy(ShardRecord);
 
@@ -91,9 +91,9 @@ impl ShareStore {
             if node.name == context.name {
                 return self.write_shard(submitted.clone()).await;
             }
-            let (peer, blobs) = (create_peer(context.group, node.address), &shard.input.shares);
+            let (peer, blobs) = (create_peer(context.group, node.address), &shard.shares.blobs);
             let client = &context.client;
-            client.call_with_attachments(&peer, &request, blobs.to_vec(), COPY_TIMEOUT).await?;
+            client.call_with_attachments(&peer, &request, blobs.clone(), COPY_TIMEOUT).await?;
             Ok(())
         };
         let ranking = placement.rank_nodes(shard.metadata.shard);

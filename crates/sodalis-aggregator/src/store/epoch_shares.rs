@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_protocol::submission::{
-    MAX_UPLOADS_PER_EPOCH, SubmissionHeader, compute_explicit_component,
+    MAX_UPLOADS_PER_EPOCH, SubmissionHeader,
 };
-use sodalis_protocol::{Consortium, Digest, Epoch, Name};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupSet, Name};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -25,6 +25,7 @@ pub struct EpochShares {
     pub epoch: Epoch,
     pub configuration_hash: Digest,
     pub layout: Layout,
+    pub groups: GroupSet,
     members: BTreeMap<Name, watch::Sender<MemberShares>>,
     /// For each shard index, the uploaded shards in the order of their arrival.
     arrivals: Vec<watch::Sender<Vec<Arc<CheckedShard>>>>,
@@ -36,7 +37,6 @@ pub struct EpochShares {
 
 #[derive(Default)]
 struct MemberShares {
-    explicit_component: usize,
     /// By submission id, with the time of their first arrival.
     headers: BTreeMap<Digest, (Arc<SubmissionHeader>, Instant)>,
     /// By shard index.
@@ -62,7 +62,7 @@ impl MemberShares {
     fn find_shard(&self, submission_id: Digest, shard: usize) -> Option<SubmittedShard> {
         let (header, _) = self.headers.get(&submission_id)?;
         let id = header.shard_ids.get(shard)?;
-        let found = self.shards.get(&shard)?.iter().find(|known| known.input.id == id.0)?;
+        let found = self.shards.get(&shard)?.iter().find(|known| known.shares.id == id.0)?;
         Some((header.clone(), found.clone()))
     }
 }
@@ -71,17 +71,11 @@ impl EpochShares {
     pub fn new(consortium: &Consortium, epoch: Epoch) -> Self {
         let configuration = consortium.get_configuration(epoch);
         let (layout, names) = (configuration.create_layout(epoch), configuration.members.keys());
-        let create_member = |(member_index, name): (usize, &Name)| {
-            let explicit_component = compute_explicit_component(member_index);
-            (
-                name.clone(),
-                watch::Sender::new(MemberShares { explicit_component, ..Default::default() }),
-            )
-        };
         Self {
             epoch,
             configuration_hash: consortium.get_configuration_hash(epoch),
-            members: names.enumerate().map(create_member).collect(),
+            groups: configuration.get_groups(),
+ members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
             arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
             last_arrival_time: Mutex::new(Instant::now()),
             creation_time: Instant::now(),
@@ -90,8 +84,8 @@ impl EpochShares {
         }
     }
 
-    pub fn find_explicit_component(&self, member: &Name) -> Option<usize> {
-        Some(self.members.get(member)?.borrow().explicit_component)
+    pub fn has_member(&self, member: &Name) -> bool {
+        self.members.contains_key(member)
     }
 
     /// Keeps `shard`, which was checked against this layout. Returns it, or an equal earlier one.
@@ -104,7 +98,7 @@ impl EpochShares {
         let mut result = Ok(shard.clone());
         let is_new = self.members[member].send_if_modified(|shares| {
             let known = shares.shards.entry(index).or_default();
-            if let Some(equal) = known.iter().find(|known| known.input.id == shard.input.id) {
+            if let Some(equal) = known.iter().find(|known| known.shares.id == shard.shares.id) {
                 result = Ok(equal.clone());
                 return false;
             }

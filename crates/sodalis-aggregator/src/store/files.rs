@@ -20,12 +20,12 @@ use zeroize::Zeroizing;
 use super::{ShardRecord, SubmittedShard};
 
 const DIRECTORY: &str = "shares";
-const FILE_MAGIC: &[u8] = b"sodalis shares 3\n";
+const FILE_MAGIC: &[u8] = b"sodalis shares 4\n";
 
 #[derive(Serialize, Deserialize)]
 struct ShardHead {
     record: ShardRecord,
-    blob_lengths: [usize; 2],
+    blob_lengths: Vec<usize>,
 }
 
 pub struct ShareFiles {
@@ -81,7 +81,7 @@ impl ShareFiles {
             return Ok(());
         }
         (self.epochs.lock().entry(epoch).or_default().unwritten_shards)
-            .insert(shard.input.id, (header, shard.clone()));
+            .insert(shard.shares.id, (header, shard.clone()));
         let guard = self.write_lock.clone().lock_owned().await;
         if !is_synced() {
             let files = self.clone();
@@ -129,11 +129,11 @@ fn write_file<'a>(
 ) -> io::Result<()> {
     let create_head = |(header, shard): &SubmittedShard| ShardHead {
         record: ShardRecord::new(header, shard),
-        blob_lengths: shard.input.shares.each_ref().map(Bytes::len),
+        blob_lengths: shard.shares.blobs.iter().map(Bytes::len).collect(),
     };
     let heads = encode_value(&Vec::from_iter(shards.clone().map(create_head)));
     let mut contents = vec![FILE_MAGIC, &heads];
-    contents.extend(shards.flat_map(|(_, shard)| &shard.input.shares).map(Bytes::as_ref));
+    contents.extend(shards.flat_map(|(_, shard)| &shard.shares.blobs).map(Bytes::as_ref));
     disk.write_file(path, &contents)
         .and_then(|()| disk.sync_path(path))
         .and_then(|()| disk.sync_path(DIRECTORY))
@@ -146,8 +146,8 @@ fn read_file(disk: &dyn Disk, path: &str) -> Option<Vec<(ShardRecord, Vec<Bytes>
     let (heads, mut rest) =
         postcard::take_from_bytes::<Vec<ShardHead>>(contents.strip_prefix(FILE_MAGIC)?).ok()?;
     let read_shard = |ShardHead { record, blob_lengths }| {
-        let blobs = [rest.split_off(..blob_lengths[0])?, rest.split_off(..blob_lengths[1])?];
-        Some((record, blobs.map(|blob| contents.slice_ref(blob)).into()))
+        let read_blob = |length| Some(contents.slice_ref(rest.split_off(..length)?));
+        Some((record, blob_lengths.into_iter().map(read_blob).collect::<Option<_>>()?))
     };
     heads.into_iter().map(read_shard).collect()
 }

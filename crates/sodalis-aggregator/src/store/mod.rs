@@ -2,10 +2,11 @@
 //!
 //! A shard normally exists only in the memory of its evaluator and its standby, because the result
 //! is durable within about a second. If the epoch stalls, [`copies`] puts it on two disks.
-//! [`recovery`] replaces one that a new evaluator lacks.
+//! [`recovery`] obtains one that an evaluator lacks, and [`fetch`] serves such requests.
 
 mod copies;
 mod epoch_shares;
+mod fetch;
 mod files;
 mod recovery;
 mod shard;
@@ -31,7 +32,7 @@ use tokio::task::JoinSet;
 pub use copies::{StoreCopy, wait_until_stalled};
 pub use epoch_shares::{EpochShares, Origin, SubmittedShard};
 use files::ShareFiles;
-pub use recovery::FetchShares;
+pub use fetch::FetchShares;
 pub use shard::{CheckedShard, ShardMetadata, ShardRecord};
 
 use crate::context::NodeContext;

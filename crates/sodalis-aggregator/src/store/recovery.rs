@@ -1,66 +1,39 @@
 //! Obtains the shards of a manifest that an evaluator lacks.
 //!
-//! That happens after a node's loss, and for a contributor that only the other two groups accepted.
-//! Three sources run concurrently, and the first one wins: the member's gateway, which resends by
-//! itself; the copies in this group; and the other holder of each of this group's two components.
+//! That happens after a node's loss, for a contributor that only the other groups accepted, and when
+//! the spare takes over. Three kinds of source run concurrently, and the first one wins: the
+//! member's gateway, which resends by itself; the copies in this group; and every other holder of
+//! each of this group's components.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::ops::Range;
 
+use anyhow::ensure;
 use bytes::Bytes;
-use futures::future::{join, join_all};
-use serde::{Deserialize, Serialize};
+use futures::future::{join_all, select_all};
+use parking_lot::Mutex;
+use sodalis_net::CallError;
 use sodalis_net::timeouts::{
     CATCH_UP_TIMEOUT, FETCH_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, SHARE_LOSS_TIMEOUT,
     SHARE_RELOAD_TIMEOUT,
 };
-use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::ledger::Manifest;
-use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Name, Party, Statement};
-use sodalis_sketch::ShardInput;
-use tokio::time::{Instant, timeout};
+use sodalis_protocol::{GroupId, Name, Statement};
+use sodalis_sketch::{GroupShares, list_held_components};
+use tokio::time::Instant;
 
-use super::{EpochShares, ShardRecord, ShareStore};
+use super::fetch::{FetchResult, compute_batch_size, list_common_components};
+use super::{EpochShares, FetchShares, ShardRecord, ShareStore};
 use crate::context::create_peer;
-
-/// A request names members up to this many bytes of one component each, or else a single member.
-const MAX_FETCH_BYTES: usize = 8 << 20;
-const MAX_FETCH_MEMBER_COUNT: usize = 64;
-
-/// Returns one shard of each named contributor, as far as the node has it.
-///
-/// A node of the same group gets two attachments for each record. Another group gets the one
-/// component that it is also entitled to, and cannot name a component.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct FetchShares {
-    pub epoch: Epoch,
-    pub shard: usize,
-    pub members: Vec<Name>,
-}
-
-impl Rpc for FetchShares {
-    const METHOD: &'static str = "shares.fetch.v2";
-    const ACCESS: Access = Access::Groups;
-    const LANE: Lane = Lane::Bulk;
-    type Response = Vec<ShardRecord>;
-}
 
 #[derive(Debug, thiserror::Error)]
 #[error("no gateway or group supplies shard {shard} of {missing_count} contributors")]
 pub struct LostShares {
     shard: usize,
     missing_count: usize,
-}
-
-type FetchResult = Result<(Vec<ShardRecord>, Vec<Bytes>), CallError>;
-/// The components from one group that wait for those from the other.
-type UnpairedComponents = BTreeMap<Name, (ShardRecord, Bytes)>;
-
-fn compute_batch_size(shares: &EpochShares, shard: usize) -> usize {
-    (MAX_FETCH_BYTES / shares.layout.get_shard_size(shard)).clamp(1, MAX_FETCH_MEMBER_COUNT)
 }
 
 impl ShareStore {
@@ -70,59 +43,22 @@ impl ShareStore {
         shares: &EpochShares,
         manifest: &Manifest,
         shard: usize,
-    ) -> Result<Vec<ShardInput>, LostShares> {
+    ) -> Result<Vec<GroupShares>, LostShares> {
         let wait_for_inputs = async {
             let mut inputs = Vec::with_capacity(manifest.contributors.len());
             for (member, id) in &manifest.contributors {
-                inputs.push(shares.wait_for_shard(member, *id, shard).await.1.input.clone());
+                inputs.push(shares.wait_for_shard(member, *id, shard).await.1.shares.clone());
             }
             inputs
         };
-        let recovery = Recovery { store: self, shares, manifest, shard };
+        let (components, answer_periods) = Default::default();
+ let recovery = Recovery { store: self, shares, manifest, shard, components, answer_periods };
         tokio::select! {
             biased;
             inputs = wait_for_inputs => Ok(inputs),
             never = recovery.fetch_from_own_group() => match never {},
             error = recovery.fetch_from_other_groups() => Err(error),
         }
-    }
-
-    /// Answers only under this group's committed manifest, and only for its contributors.
-    pub(super) async fn serve_fetch(
-        self: Arc<Self>,
-        caller: Caller,
-        FetchShares { epoch, shard, members }: FetchShares,
-    ) -> FetchResult {
-        let own_group = self.context.group;
-        let components = match caller.party {
-            Party::Group(group) if group == own_group => 0..2,
-            Party::Group(group) if group == own_group.get_previous() => 0..1,
-            Party::Group(_) => 1..2,
-            party => return Err(CallError::Unauthorized(format!("{party} is not a group"))),
-        };
-        let find_manifest =
-            |state: &GroupState| state.get_open_epochs().get(&epoch)?.manifest.clone();
-        let manifest = (timeout(CATCH_UP_TIMEOUT, self.context.wait_for_state(find_manifest))
-            .await)
-            .map_err(|_| CallError::Unavailable(format!("epoch {epoch} has no manifest")))?;
-        let shares = self.get_epoch_shares(epoch);
-        if shard >= shares.layout.get_shard_count()
-            || members.len() > compute_batch_size(&shares, shard)
-        {
-            let cause = format!("shard {shard} of {} members is out of range", members.len());
-            return Err(CallError::Invalid(cause));
-        }
-        let (mut records, mut blobs) = (Vec::new(), Vec::new());
-        for member in members {
-            let id = manifest.contributors.get(&member).ok_or_else(|| {
-                CallError::Unauthorized(format!("{member} is not in the manifest of epoch {epoch}"))
-            })?;
-            if let Some((header, shard)) = shares.find_shard(&member, *id, shard) {
-                records.push(ShardRecord::new(&header, &shard));
-                blobs.extend_from_slice(&shard.input.shares[components.clone()]);
-            }
-        }
-        Ok((records, blobs))
     }
 }
 
@@ -131,6 +67,10 @@ struct Recovery<'a> {
     shares: &'a EpochShares,
     manifest: &'a Manifest,
     shard: usize,
+    /// For each member whose shares are incomplete, the checked blobs by component index.
+    components: Mutex<BTreeMap<Name, BTreeMap<usize, Bytes>>>,
+    /// For each other group, the period in which its current evaluator has answered every request.
+    answer_periods: Mutex<BTreeMap<GroupId, Range<Instant>>>,
 }
 
 impl Recovery<'_> {
@@ -138,9 +78,24 @@ impl Recovery<'_> {
         self.shares.find_shard(member, self.manifest.contributors[member], self.shard).is_none()
     }
 
-    fn list_missing_batches(&self) -> Vec<Vec<Name>> {
-        let members = self.manifest.contributors.keys();
-        let missing = Vec::from_iter(members.filter(|member| self.is_missing(member)).cloned());
+    fn list_missing_members(&self) -> impl Iterator<Item = &Name> {
+        self.manifest.contributors.keys().filter(|member| self.is_missing(member))
+    }
+
+    fn lacks_component(&self, member: &Name, component: usize) -> bool {
+        self.components.lock().get(member).is_none_or(|known| !known.contains_key(&component))
+    }
+
+    /// Returns the components with which `group` answers this group's requests.
+    fn list_offered_components(&self, group: GroupId) -> Vec<usize> {
+        list_common_components(self.shares.groups, group, self.store.context.group)
+    }
+
+    /// Returns the members of which `group` may have a component that this node lacks.
+    fn list_missing_batches(&self, group: GroupId) -> Vec<Vec<Name>> {
+        let offered = self.list_offered_components(group);
+        let is_needed = |member: &&Name| offered.iter().any(|&it| self.lacks_component(member, it));
+        let missing = Vec::from_iter(self.list_missing_members().filter(is_needed).cloned());
         missing.chunks(compute_batch_size(self.shares, self.shard)).map(<[_]>::to_vec).collect()
     }
 
@@ -162,16 +117,7 @@ impl Recovery<'_> {
             addresses.retain(|address| *address != context.address);
             addresses.truncate(node_count);
             node_count = 2 * addresses.len().max(1);
-            let fetch_from_node = async |address: String| {
-                for members in self.list_missing_batches() {
-                    let fetched = self.fetch_shares(context.group, &address, members).await;
-                    let Ok((records, blobs)) = fetched else { return };
-                    for (record, blobs) in records.iter().zip(blobs.chunks(2)) {
-                        self.insert_fetched(record, blobs.to_vec());
-                    }
-                }
-            };
-            join_all(addresses.into_iter().map(&fetch_from_node)).await;
+            join_all(addresses.iter().map(|it| self.fetch_from_node(context.group, it))).await;
             backoff.wait_before_retry().await;
         }
     }
@@ -180,81 +126,81 @@ impl Recovery<'_> {
         self.rank_addresses(group, state).into_iter().next()
     }
 
-    /// Returns after [`SHARE_LOSS_TIMEOUT`], once the same two evaluators have answered without the
-    /// shares for [`SHARE_RELOAD_TIMEOUT`].
+    /// Asks each group independently, so that one that does not answer delays nothing.
     async fn fetch_from_other_groups(&self) -> LostShares {
+        let other_groups = self.shares.groups.without(self.store.context.group).into_iter();
+        select_all(other_groups.map(|group| Box::pin(self.fetch_from_group(group)))).await.0
+    }
+
+    /// Returns after [`SHARE_LOSS_TIMEOUT`], once the same evaluator of every other group has
+    /// answered without the shares for [`SHARE_RELOAD_TIMEOUT`].
+    async fn fetch_from_group(&self, group: GroupId) -> LostShares {
         let (context, start_time) = (&self.store.context, Instant::now());
-        let find_evaluators = || {
-            let state = context.replica.get_state();
-            context.group.get_others().map(|group| self.find_evaluator_address(group, &state))
-        };
-        let (mut evaluators, mut first_answer_time) = (find_evaluators(), None);
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        let (mut first_components, mut second_components) = Default::default();
+        let find_address = |state: &GroupState| self.find_evaluator_address(group, state);
         loop {
-            let (mut is_answered, mut missing_count) = (true, 0);
-            for members in self.list_missing_batches() {
-                let [next, previous] = context.group.get_others();
-                let (first_result, second_result) = join(
-                    self.fetch_components(previous, &members, &mut first_components),
-                    self.fetch_components(next, &members, &mut second_components),
-                )
-                .await;
-                if let Err(error) = first_result.and(second_result) {
-                    tracing::debug!(epoch = %self.shares.epoch, %error, "cannot fetch shares");
-                    is_answered &= !error.is_retryable();
-                }
-                for member in &members {
-                    if first_components.contains_key(member)
-                        && let Some((_, second_blob)) = second_components.remove(member)
-                        && let Some((record, first_blob)) = first_components.remove(member)
-                    {
-                        self.insert_fetched(&record, vec![first_blob, second_blob]);
+            self.answer_periods.lock().remove(&group);
+            let address = context.wait_for_state(find_address).await;
+            let is_replaced = |state: &GroupState| find_address(state).as_ref() != Some(&address);
+            let fetch_until_lost = async {
+                loop {
+                    let result = self.fetch_from_node(group, &address).await;
+                    self.record_answer(group, result);
+                    if let Some(loss) = self.check_for_loss(start_time) {
+                        return loss;
                     }
-                    missing_count += usize::from(self.is_missing(member));
+                    backoff.wait_before_retry().await;
                 }
+            };
+            tokio::select! {
+                biased;
+                () = context.wait_for_state(|state| is_replaced(state).then_some(())) => {}
+                loss = fetch_until_lost => return loss,
             }
-            // Moving the shard would not help, and would restart the timeouts.
-            if is_answered && missing_count > 0 {
-                context.probes.progress.record_step();
-            }
-            if !is_answered || evaluators != find_evaluators() {
-                (evaluators, first_answer_time) = (find_evaluators(), None);
-            } else if first_answer_time.get_or_insert_with(Instant::now).elapsed()
-                > SHARE_RELOAD_TIMEOUT
-                && start_time.elapsed() > SHARE_LOSS_TIMEOUT
-                && missing_count > 0
-            {
-                return LostShares { shard: self.shard, missing_count };
-            }
-            backoff.wait_before_retry().await;
         }
     }
 
-    /// Adds to `components` what the evaluator in `group` has of `members`.
-    async fn fetch_components(
-        &self,
-        group: GroupId,
-        members: &[Name],
-        components: &mut UnpairedComponents,
-    ) -> Result<(), CallError> {
-        let context = &self.store.context;
-        let find_address = |state: &GroupState| self.find_evaluator_address(group, state);
-        let address = find_address(&context.replica.get_state())
-            .ok_or_else(|| CallError::Unavailable(format!("group {group} has no live node")))?;
-        let is_replaced = |state: &GroupState| find_address(state).as_ref() != Some(&address);
-        let mut requested = members.to_vec();
-        requested.retain(|member| !components.contains_key(member));
-        let (records, blobs) = tokio::select! {
-            biased;
-            fetched = self.fetch_shares(group, &address, requested) => fetched?,
-            () = context.wait_for_state(|state| is_replaced(state).then_some(())) => {
-                return Err(CallError::Unavailable(format!("{address} has lost the shard")));
+    fn record_answer(&self, group: GroupId, result: Result<(), CallError>) {
+        let mut answer_periods = self.answer_periods.lock();
+        let now = Instant::now();
+ answer_periods.entry(group).or_insert(now..now).end = now;
+        if let Err(error) = result {
+            tracing::debug!(epoch = %self.shares.epoch, %group, %error, "cannot fetch shares");
+            if error.is_retryable() {
+                answer_periods.remove(&group);
             }
-        };
-        for (record, blob) in records.into_iter().zip(blobs).take(members.len()) {
-            if members.contains(&record.header.member) {
-                components.insert(record.header.member.clone(), (record, blob));
+        }
+    }
+
+    /// Counts the other groups' answers as progress, until they show that the shares are lost.
+    fn check_for_loss(&self, start_time: Instant) -> Option<LostShares> {
+        let (periods, missing_count) =
+            (self.answer_periods.lock(), self.list_missing_members().count());
+        let recent_periods = periods.values().filter(|it| it.end.elapsed() < CATCH_UP_TIMEOUT);
+        if missing_count == 0 || recent_periods.count() + 1 < self.shares.groups.len() {
+            return None;
+        }
+        // Moving the shard would not help, and would restart the timeouts.
+        self.store.context.probes.progress.record_step();
+        let is_lost = periods.values().all(|period| {
+            period.end - start_time > SHARE_LOSS_TIMEOUT
+                && period.end - period.start > SHARE_RELOAD_TIMEOUT
+        });
+        is_lost.then_some(LostShares { shard: self.shard, missing_count })
+    }
+
+    /// Keeps what the node at `address` in `group` has of the missing components.
+    async fn fetch_from_node(&self, group: GroupId, address: &str) -> Result<(), CallError> {
+        let components = self.list_offered_components(group);
+        for members in self.list_missing_batches(group) {
+            let member_count = members.len();
+            let (records, blobs) = self.fetch_shares(group, address, members).await?;
+            let shards = records.iter().zip(blobs.chunks_exact(components.len()));
+            for (record, blobs) in shards.take(member_count) {
+                if let Err(error) = self.insert_components(record, &components, blobs) {
+                    let (epoch, member) = (self.shares.epoch, &record.header.member);
+                    tracing::warn!(%epoch, %group, %member, %error, "received invalid shares");
+                }
             }
         }
         Ok(())
@@ -276,19 +222,41 @@ impl Recovery<'_> {
         client.call_with_attachments(&peer, &request, Vec::new(), FETCH_TIMEOUT).await
     }
 
-    /// Keeps shares that match their header, if that is a contributor's.
-    fn insert_fetched(&self, record: &ShardRecord, blobs: Vec<Bytes>) {
-        let (epoch, member) = (self.shares.epoch, &record.header.member);
-        let id = record.header.compute_digest(&self.store.context.get_consortium());
-        if self.manifest.contributors.get(member) != Some(&id) || record.shard != self.shard {
-            return tracing::warn!(%epoch, %member, "received unrequested shares");
+    /// Checks `blobs` against the commitments of a contributor, and keeps them. Stores the shard once
+    /// all of this group's components are known.
+    fn insert_components(
+        &self,
+        record: &ShardRecord,
+        components: &[usize],
+        blobs: &[Bytes],
+    ) -> anyhow::Result<()> {
+        let (context, member) = (&self.store.context, &record.header.member);
+        let consortium = context.get_consortium();
+        let id = record.header.compute_digest(&consortium);
+        ensure!(
+            self.manifest.contributors.get(member) == Some(&id) && record.shard == self.shard,
+            "shard {} of submission {id} was not requested",
+            record.shard
+        );
+        if !self.is_missing(member) {
+            return Ok(());
         }
-        match self.store.insert_record(record, blobs) {
-            Ok(_) => {
-                self.store.recovered_shards.inc();
-                self.store.context.probes.progress.record_step();
+        let position = record.check_descriptor(&consortium)?.get_position(&consortium, self.shares);
+        let mut components_by_member = self.components.lock();
+        let known = components_by_member.entry(member.clone()).or_default();
+        for (&component, blob) in components.iter().zip(blobs) {
+            if let Entry::Vacant(entry) = known.entry(component) {
+                record.descriptor.check_component(&position, component, blob)?;
+                entry.insert(blob.clone());
             }
-            Err(error) => tracing::warn!(%epoch, %member, %error, "received invalid shares"),
         }
+        let own_components = list_held_components(position.group_count, context.group.get_index());
+        if let Some(blobs) = own_components.map(|it| known.get(&it).cloned()).collect() {
+            components_by_member.remove(member);
+            self.store.insert_record(record, blobs)?;
+            self.store.recovered_shards.inc();
+            context.probes.progress.record_step();
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::epoch::RosterNode;
 use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name};
-use sodalis_sketch::{ShardDescriptor, ShardInput, ShardPosition, ShareError};
+use sodalis_sketch::{GroupShares, ShardDescriptor, ShardPosition, ShareError};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::EpochShares;
@@ -34,7 +34,7 @@ pub struct ShardRecord {
 /// Shares that match their descriptor.
 pub struct CheckedShard {
     pub metadata: ShardMetadata,
-    pub input: ShardInput,
+    pub shares: GroupShares,
     /// The other node that has the shard in memory, as the roster had it then.
     pub standby: Mutex<Option<RosterNode>>,
     /// Never set for a file from before a restart, which may not have been synced.
@@ -47,8 +47,6 @@ pub struct CheckedShard {
 pub enum ShardError {
     #[error("{member} is not a member in epoch {epoch}")]
     UnknownMember { member: Name, epoch: Epoch },
-    #[error("received {0} share components, expected 2")]
-    BlobCount(usize),
     #[error("the header does not commit to the descriptor of shard {0}")]
     NotInHeader(usize),
     #[error(transparent)]
@@ -56,7 +54,21 @@ pub enum ShardError {
 }
 
 impl ShardMetadata {
-    /// Checks the size, format and commitment of both `blobs`. Hashes them.
+    /// Returns what the shard's components are checked against.
+    pub fn get_position<'a>(
+        &self,
+        consortium: &Consortium,
+        epoch_shares: &'a EpochShares,
+    ) -> ShardPosition<'a> {
+        ShardPosition {
+            layout: &epoch_shares.layout,
+            context: compute_share_context(consortium, self.epoch, &self.member),
+            shard: self.shard,
+            group_count: epoch_shares.groups.len(),
+        }
+    }
+
+    /// Checks the number, sizes, formats and commitments of `blobs`. Hashes them.
     pub fn check_blobs(
         self,
         consortium: &Consortium,
@@ -64,30 +76,26 @@ impl ShardMetadata {
         group: GroupId,
         blobs: Vec<Bytes>,
     ) -> Result<Arc<CheckedShard>, ShardError> {
-        let Self { epoch, ref member, shard, .. } = self;
-        let shares = blobs.try_into().map_err(|all: Vec<_>| ShardError::BlobCount(all.len()))?;
-        let explicit_component = epoch_shares
-            .find_explicit_component(member)
-            .ok_or_else(|| ShardError::UnknownMember { member: member.clone(), epoch })?;
-        let context = compute_share_context(consortium, epoch, member);
-        let position =
-            ShardPosition { layout: &epoch_shares.layout, context, shard, explicit_component };
-        let input = self.descriptor.check_shares(&position, group.get_index(), shares)?;
+        if !epoch_shares.has_member(&self.member) {
+            return Err(ShardError::UnknownMember { member: self.member, epoch: self.epoch });
+        }
+        let position = self.get_position(consortium, epoch_shares);
+        let shares = self.descriptor.check_shares(&position, group.get_index(), blobs)?;
         let (standby, is_synced, replication) = Default::default();
-        Ok(Arc::new(CheckedShard { metadata: self, input, standby, is_synced, replication }))
+        Ok(Arc::new(CheckedShard { metadata: self, shares, standby, is_synced, replication }))
     }
 }
 
 impl ShardRecord {
     pub fn new(header: &Arc<SubmissionHeader>, shard: &CheckedShard) -> Self {
-        let ShardMetadata { shard, descriptor, .. } = shard.metadata;
-        Self { header: header.clone(), shard, descriptor }
+        let ShardMetadata { shard, ref descriptor, .. } = shard.metadata;
+        Self { header: header.clone(), shard, descriptor: descriptor.clone() }
     }
 
     /// Fails unless the header commits to the descriptor.
     pub fn check_descriptor(&self, consortium: &Consortium) -> Result<ShardMetadata, ShardError> {
-        let Self { ref header, shard, descriptor } = *self;
-        let SubmissionHeader { epoch, configuration_hash, ref member, .. } = **header;
+        let Self { header, shard, descriptor } = self.clone();
+        let SubmissionHeader { epoch, configuration_hash, ref member, .. } = *header;
         let id = descriptor.compute_id(&compute_share_context(consortium, epoch, member), shard);
         if header.shard_ids.get(shard) != Some(&Digest(id)) {
             return Err(ShardError::NotInHeader(shard));

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use metering::ShardCost;
 use sodalis_mpc::{EvaluationParameters, merge_plaintext};
-use sodalis_sketch::{
+use sodalis_sketch::{Sharing, 
     Findings, Layout, LayoutParameters, Level, Parallelism, build_sketch, split_sketch,
 };
 use traffic::Traffic;
@@ -92,7 +92,7 @@ fn measure_epoch(
         sketches.push(sketch);
     }
     let expected = merge_plaintext(&layout, &sketches, 3);
-    let split = |(member, sketch)| split_sketch(&sketch, member % 3, &[0; 32]);
+    let split = |(member, sketch)| split_sketch(&sketch, Sharing::new(3, member % 3), &[0; 32]);
     let (shares, split_time) =
         measure_time(|| Vec::from_iter(sketches.into_iter().enumerate().map(split)));
     timings.sort();

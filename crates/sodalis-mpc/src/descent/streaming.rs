@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures::Stream;
-use sodalis_sketch::{Findings, Layout, Parallelism, ShardInput, open_component};
+use sodalis_sketch::{Findings, Layout, Parallelism, ShardInput, open_folded_component};
 
 use super::arrivals::{Arrivals, InputEvent, InputId, Manifest, batch_arrivals};
 use super::method::{are_rows_linear, count_prepared_cells, is_root_linear};
@@ -133,7 +133,7 @@ fn open_inputs<'a>(
     let mut members = Vec::new();
     for (contributor_index, input) in inputs.iter().enumerate() {
         let ShardInput { id, table_seed, sample_seed, ref shares } = *input;
-        let readers = shares.iter().map(|blob| open_component(layout, shard, blob));
+        let readers = shares.iter().map(|blobs| open_folded_component(layout, shard, blobs));
         let readers = readers.collect::<Result<_, _>>()?;
         members.push(Member { contributor_index, id, table_seed, sample_seed, readers });
     }

@@ -5,7 +5,7 @@ use futures::executor::block_on;
 use futures::future::try_join_all;
 use sodalis_mpc::testing::connect_parties;
 use sodalis_mpc::{InputEvent, MpcError, PartyIndex, evaluate_shard};
-use sodalis_sketch::{Attributes, Findings, LayoutParameters, Report, ShardDescriptor, ShareError};
+use sodalis_sketch::{Attributes, Findings, LayoutParameters, Report, ShardInput, ShareError};
 
 use crate::oracle::compute_findings;
 use crate::support::{Consortium, draw_reports};
@@ -74,8 +74,8 @@ fn two_reporters_release_nothing_and_three_release_the_host() {
 #[test]
 fn malformed_blob_is_an_error_on_another_thread() {
     let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
-    let blobs = [Bytes::from_static(b"short"), Bytes::new()];
-    let input = ShardDescriptor::default().create_input(&[0; 32], 1, blobs);
+    let shares = [vec![Bytes::from_static(b"short")], vec![Bytes::new()]];
+    let input = ShardInput { id: [0; 32], table_seed: [0; 16], sample_seed: [0; 32], shares };
     let manifest = InputEvent::Manifest { manifest_hash: [2; 32], inputs: vec![input] };
     let parameters = consortium.create_parameters(1);
     let parties = PartyIndex::ALL.into_iter().zip(connect_parties());

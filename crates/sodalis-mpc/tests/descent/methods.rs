@@ -6,7 +6,7 @@ use sodalis_mpc::{
     Channel, ChannelError, EvaluationParameters, InputEvent, MessageKind, MpcError, PartyIndex,
     evaluate_shard,
 };
-use sodalis_sketch::{
+use sodalis_sketch::{Sharing, 
     Attributes, Findings, InvalidShard, Kind, LayoutParameters, Measure, Report, Sketch,
     split_sketch,
 };
@@ -82,7 +82,7 @@ impl Evaluation {
         consortium: &Consortium,
         sketches: &[Sketch],
     ) -> (Result<Findings, MpcError>, Record) {
-        let split = |(member, sketch)| split_sketch(sketch, member % 3, &[0; 32]);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares: Vec<_> = sketches.iter().enumerate().map(split).collect();
         let [outcome, ..] = run_parties(async |party, channel| {
             let inputs = list_inputs(&shares, self.shard, party);

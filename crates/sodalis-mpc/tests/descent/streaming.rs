@@ -15,7 +15,7 @@ use sodalis_mpc::{
     Channel, ChannelError, InputEvent, MessageKind, MpcError, PartyIndex, ShardInput,
     evaluate_shard,
 };
-use sodalis_sketch::{Findings, Layout, LayoutParameters, Sketch, SplitShard, split_sketch};
+use sodalis_sketch::{Sharing, Findings, Layout, LayoutParameters, Sketch, SplitShard, split_sketch};
 
 use crate::support::{Consortium, draw_reports};
 
@@ -96,7 +96,7 @@ impl Fixture {
     fn new(min_reporters: usize, seed: u64) -> Self {
         let consortium = Consortium::with_spare_rows(min_reporters, seed);
         let sketches = consortium.build_sketches(&draw_reports(2 * MEMBER_COUNT, seed));
-        let split = |(member, sketch)| split_sketch(sketch, member % 3, &[0; 32]);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares = sketches.iter().enumerate().map(split).collect();
         Self { consortium, sketches, shares, tampering: None, other_layout: None }
     }

@@ -8,7 +8,7 @@ use sodalis_mpc::testing::{list_inputs, run_parties, schedule_events};
 use sodalis_mpc::{
     EvaluationParameters, InputEvent, Plaintext, evaluate_shard, merge_plaintext, merge_shard,
 };
-use sodalis_sketch::{
+use sodalis_sketch::{Sharing, 
     Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Parallelism, Port,
     Prefix, Protocol, Report, Sketch, Vector, build_sketch, split_sketch,
 };
@@ -62,7 +62,7 @@ impl Consortium {
 
     /// Returns the plaintext merge, after checking that all three parties compute it on shares.
     pub fn merge_both_ways(&self, sketches: &[Sketch]) -> Findings {
-        let split = |(member, sketch)| split_sketch(sketch, member % 3, &[0; 32]);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares: Vec<_> = sketches.iter().enumerate().map(split).collect();
         let mut party_findings = [Vec::new(), Vec::new(), Vec::new()];
         for shard in 0..self.layout.get_shard_count() {

@@ -11,7 +11,7 @@ use sodalis_mpc::testing::{MemoryChannel, connect_parties, list_inputs, schedule
 use sodalis_mpc::{
     Channel, ChannelError, InputEvent, MessageKind, MpcError, PartyIndex, evaluate_shard,
 };
-use sodalis_sketch::{Findings, LayoutParameters, Report, Sketch, SplitShard, split_sketch};
+use sodalis_sketch::{Sharing, Findings, LayoutParameters, Report, Sketch, SplitShard, split_sketch};
 
 use crate::methods::{build_sparse_sketches, create_layout_parameters};
 use crate::support::{Consortium, draw_reports};
@@ -106,7 +106,7 @@ impl<'a> Scenario<'a> {
         sketches: &[Sketch],
         contributor_count: usize,
     ) -> Self {
-        let split = |(member, sketch)| split_sketch(sketch, member % 3, &[0; 32]);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares = sketches.iter().enumerate().map(split).collect();
         let expected = consortium.merge_shard(shard, &sketches[..contributor_count]);
         Self { consortium, shard, shares, contributor_count, expected }
