@@ -25,7 +25,7 @@ pub use server::run_node;
 /// The data plane's procedures between nodes.
 pub mod peer_api {
     pub use crate::control::PublishEntries;
-    pub use crate::evaluation::{DeliverMessages, Hello, Nonce, ShardId};
+    pub use crate::evaluation::{DeliverMessages, Hello, Nonce, SessionId, ShardId};
     pub use crate::ingest::{CheckShards, ForwardShard};
     pub use crate::result::ReportFindings;
     pub use crate::store::{FetchShares, ShardRecord, StoreCopy};

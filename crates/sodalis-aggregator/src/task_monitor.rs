@@ -62,10 +62,19 @@ impl TaskMonitor {
 
     /// Returns the longest time for which a task has been waiting for a thread, or in one poll.
     pub fn compute_max_delay(&self) -> Duration {
+        self.find_oldest_ready_time().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Returns whether a task is waiting for a thread, or in a poll.
+    pub fn is_busy(&self) -> bool {
+        self.find_oldest_ready_time().is_some()
+    }
+
+    fn find_oldest_ready_time(&self) -> Option<Instant> {
         let tasks = self.tasks.lock();
         let times = (tasks.iter().filter_map(Weak::upgrade))
             .flat_map(|task| [*task.poll_start_time.lock(), *task.waker.wake_time.lock()]);
-        times.flatten().min().map_or(Duration::ZERO, |time| time.elapsed())
+        times.flatten().min()
     }
 }
 

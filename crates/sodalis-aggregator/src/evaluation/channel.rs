@@ -9,7 +9,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sodalis_mpc::{Channel, ChannelError, PartyIndex};
 use sodalis_net::CallError;
-use sodalis_protocol::{GroupId, PerGroup};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// For each sender. The engine's flow control stays far below it.
@@ -35,24 +34,25 @@ struct Link {
 }
 
 pub struct SequencedChannel {
-    links: PerGroup<Link>,
+    /// Indexed by party.
+    links: [Link; 3],
 }
 
 /// The messages that the engine sends, by recipient.
-type SendQueues = PerGroup<Option<mpsc::UnboundedReceiver<Bytes>>>;
+type SendQueues = [Option<mpsc::UnboundedReceiver<Bytes>>; 3];
 
-/// Returns the channel of one attempt, and the other ends of its queues.
-pub fn create_channel() -> (SequencedChannel, PerGroup<ReceiveQueue>, SendQueues) {
+/// Returns the channel of one attempt, and the other ends of its queues, indexed by party.
+pub fn create_channel() -> (SequencedChannel, [ReceiveQueue; 3], SendQueues) {
     let (mut receive_queues, mut send_queues) = (Vec::new(), SendQueues::default());
-    let links = PerGroup::from_fn(|group| {
+    let links = std::array::from_fn(|party| {
         let (sender, arrivals) = mpsc::unbounded_channel();
         let free_bytes = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         receive_queues.push(ReceiveQueue { sender, free_bytes });
         let (send_queue, sent_messages) = mpsc::unbounded_channel();
-        send_queues[group] = Some(sent_messages);
+        send_queues[party] = Some(sent_messages);
         Link { send_queue, received_count: 0, arrivals, early_messages: BTreeMap::new() }
     });
-    let receive_queues = PerGroup::from_fn(|group| receive_queues[group.get_index()].clone());
+    let receive_queues = std::array::from_fn(|party| receive_queues[party].clone());
     (SequencedChannel { links }, receive_queues, send_queues)
 }
 
@@ -93,12 +93,12 @@ impl Link {
 
 impl Channel for SequencedChannel {
     fn send(&mut self, to: PartyIndex, payload: Bytes) -> Result<(), ChannelError> {
-        (self.links[GroupId::ALL[to.to_usize()]].send_queue.send(payload))
+        (self.links[to.to_usize()].send_queue.send(payload))
             .map_err(|_| ChannelError::new("the attempt was abandoned"))
     }
 
     async fn receive(&mut self, from: PartyIndex) -> Result<Bytes, ChannelError> {
-        let link = &mut self.links[GroupId::ALL[from.to_usize()]];
+        let link = &mut self.links[from.to_usize()];
         (link.receive_next().await).ok_or_else(|| ChannelError::new("the attempt was abandoned"))
     }
 }
@@ -112,11 +112,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn messages_are_received_in_order_once_and_from_their_sender() {
         let (mut channel, queues, _) = create_channel();
-        queues.c.deliver_message(0, "other sender".into()).await.unwrap();
+        queues[2].deliver_message(0, "other sender".into()).await.unwrap();
         for (number, text) in
             [(1, "1"), (1, "repeated"), (0, "0"), (0, "repeated"), (2, "2"), (4, "4")]
         {
-            queues.b.deliver_message(number, text.into()).await.unwrap();
+            queues[1].deliver_message(number, text.into()).await.unwrap();
         }
         for expected in ["0", "1", "2"] {
             assert_eq!(channel.receive(PartyIndex::ALL[1]).await.unwrap(), expected);
@@ -129,12 +129,12 @@ mod tests {
         let (mut channel, queues, _) = create_channel();
         let payload = Bytes::from(vec![0; (1 << 20) - MESSAGE_OVERHEAD_BYTES]);
         for number in 0..128 {
-            queues.b.deliver_message(number, payload.clone()).await.unwrap();
+            queues[1].deliver_message(number, payload.clone()).await.unwrap();
         }
         tokio::task::yield_now().await;
-        assert!(queues.b.deliver_message(128, payload.clone()).now_or_never().is_none());
-        queues.c.deliver_message(0, payload.clone()).await.unwrap();
+        assert!(queues[1].deliver_message(128, payload.clone()).now_or_never().is_none());
+        queues[2].deliver_message(0, payload.clone()).await.unwrap();
         channel.receive(PartyIndex::ALL[1]).await.unwrap();
-        queues.b.deliver_message(128, payload).await.unwrap();
+        queues[1].deliver_message(128, payload).await.unwrap();
     }
 }

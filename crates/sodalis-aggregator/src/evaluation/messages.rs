@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ACKNOWLEDGEMENT_INTERVAL, CATCH_UP_TIMEOUT};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party};
+use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party, Triple};
 use tokio::time::timeout;
 
 use super::Evaluation;
@@ -24,17 +24,24 @@ pub struct ShardId {
     pub shard: usize,
 }
 
-impl ShardId {
-    /// Returns the value that binds the engine's keys and proofs to this shard and configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId {
+    pub shard_id: ShardId,
+    pub triple: Triple,
+}
+
+impl SessionId {
+    /// Returns the value that binds the engine's keys and proofs to the configuration, the shard and
+    /// the triple.
     pub fn compute_context(self, configuration_hash: Digest) -> [u8; 32] {
-        Digest::hash_value("sodalis session context v1", &(configuration_hash, self)).0
+        Digest::hash_value("sodalis session context v2", &(configuration_hash, self)).0
     }
 }
 
 /// Exchanges nonces. The sender's group is the one that the transport authenticated.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
-    pub shard_id: ShardId,
+    pub session_id: SessionId,
     pub sender: Name,
     /// No attempt starts between nodes that know different versions for the epoch.
     pub configuration_hash: Digest,
@@ -50,7 +57,7 @@ impl Rpc for Hello {
 /// Delivers consecutive messages of the engine, which are the attachments.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DeliverMessages {
-    pub shard_id: ShardId,
+    pub session_id: SessionId,
     pub attempt_id: Digest,
     /// Of the first attachment.
     pub sequence_number: u64,
@@ -68,11 +75,11 @@ impl Evaluation {
         caller: Caller,
         hello: Hello,
     ) -> Result<Hello, CallError> {
-        let group = self.get_other_group(caller)?;
-        limit_waiting(hello.shard_id, async {
+        let (group, _) = self.authorize_counterpart(caller, hello.session_id.triple)?;
+        limit_waiting(hello.session_id, async {
             let find_session = |sessions: &_| {
-                find_session(sessions, hello.shard_id)
-                    .filter(|session| session.shares.configuration_hash == hello.configuration_hash)
+                find_session(sessions, hello.session_id)
+                    .filter(|session| session.evaluator.shares.configuration_hash == hello.configuration_hash)
             };
             let session = wait_for_value(&self.sessions, find_session).await;
             wait_for_value(&session.rendezvous, |rendezvous| {
@@ -88,15 +95,15 @@ impl Evaluation {
     pub(super) async fn serve_messages(
         self: Arc<Self>,
         caller: Caller,
-        DeliverMessages { shard_id, attempt_id, sequence_number }: DeliverMessages,
+        DeliverMessages { session_id, attempt_id, sequence_number }: DeliverMessages,
         payloads: Vec<Bytes>,
     ) -> Result<(), CallError> {
-        let group = self.get_other_group(caller)?;
-        limit_waiting(shard_id, async {
-            let session = wait_for_value(&self.sessions, |all| find_session(all, shard_id)).await;
+        let (_, position) = self.authorize_counterpart(caller, session_id.triple)?;
+        limit_waiting(session_id, async {
+            let session = wait_for_value(&self.sessions, |all| find_session(all, session_id)).await;
             let queue = wait_for_value(&session.receive_queues, |current| {
                 let (current_id, queues) = current.as_ref()?;
-                (*current_id == attempt_id).then(|| queues[group].clone())
+                (*current_id == attempt_id).then(|| queues[position].clone())
             })
             .await;
             for (payload, offset) in payloads.into_iter().zip(0..) {
@@ -111,26 +118,34 @@ impl Evaluation {
         Ok(())
     }
 
-    fn get_other_group(&self, caller: Caller) -> Result<GroupId, CallError> {
-        match caller.party {
-            Party::Group(group) if group != self.context.group => Ok(group),
-            party => Err(CallError::Unauthorized(format!("{party} is not another group"))),
+    /// Returns the caller's group and its position, if it is another group of `triple`.
+    fn authorize_counterpart(
+        &self,
+        Caller { party, .. }: Caller,
+        triple: Triple,
+    ) -> Result<(GroupId, usize), CallError> {
+        if let Party::Group(group) = party
+            && group != self.context.group
+            && let Some(position) = triple.find_position(group)
+        {
+            return Ok((group, position));
         }
+        Err(CallError::Unauthorized(format!("{party} is not another group of triple {triple}")))
     }
 }
 
 fn find_session(
-    sessions: &std::collections::BTreeMap<ShardId, Arc<Session>>,
-    shard_id: ShardId,
+    sessions: &std::collections::BTreeMap<SessionId, Arc<Session>>,
+    session_id: SessionId,
 ) -> Option<Arc<Session>> {
-    sessions.get(&shard_id).cloned()
+    sessions.get(&session_id).cloned()
 }
 
 async fn limit_waiting<T>(
-    ShardId { epoch, shard }: ShardId,
+    SessionId { shard_id: ShardId { epoch, shard }, triple }: SessionId,
     handler: impl Future<Output = Result<T, CallError>>,
 ) -> Result<T, CallError> {
     timeout(CATCH_UP_TIMEOUT, handler).await.map_err(|_| {
-        CallError::Unavailable(format!("no matching attempt at shard {shard} of epoch {epoch}"))
+        CallError::Unavailable(format!("no matching attempt of triple {triple} at shard {shard} of epoch {epoch}"))
     })?
 }

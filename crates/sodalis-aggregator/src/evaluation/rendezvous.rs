@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::epoch::RosterNode;
-use sodalis_protocol::{Digest, GroupId, Name, PerGroup};
+use sodalis_protocol::{Digest, GroupId, Name, PerGroup, Triple};
 
 /// Public. The keys of an attempt come from secrets that the engine exchanges within it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub struct Nonce {
 }
 
 pub struct Rendezvous {
+    triple: Triple,
     own_group: GroupId,
     own_nonce: Nonce,
     counterparts: PerGroup<Option<Counterpart>>,
@@ -32,14 +33,14 @@ struct Counterpart {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Attempt {
     pub id: Digest,
-    /// The addresses of the counterparts, in the order of [`GroupId::get_others`].
+    /// The addresses of the counterparts, in the order of [`Triple::get_peers`].
     pub addresses: [String; 2],
 }
 
 impl Rendezvous {
-    pub fn new(own_group: GroupId, session: u64) -> Self {
+    pub fn new(triple: Triple, own_group: GroupId, session: u64) -> Self {
         let own_nonce = Nonce { session, generation: 0 };
-        Self { own_group, own_nonce, counterparts: PerGroup::default() }
+        Self { triple, own_group, own_nonce, counterparts: PerGroup::default() }
     }
 
     pub fn get_own_nonce(&self) -> Nonce {
@@ -84,7 +85,7 @@ impl Rendezvous {
     /// attempts are spent while one of them is unreachable.
     pub fn replace_own_nonce(&mut self) {
         self.own_nonce.generation += 1;
-        for group in self.own_group.get_others() {
+        for group in self.triple.get_peers(self.own_group) {
             if let Some(counterpart) = &mut self.counterparts[group] {
                 counterpart.nonce = None;
             }
@@ -93,10 +94,10 @@ impl Rendezvous {
 
     /// Returns the current attempt, once all three nonces are known.
     pub fn find_attempt(&self) -> Option<Attempt> {
-        let mut nonces = PerGroup::from_fn(|_| self.own_nonce);
-        let [first, second] = self.own_group.get_others().map(|group| {
+        let mut nonces = [self.own_nonce; 3];
+        let [first, second] = self.triple.get_peers(self.own_group).map(|group| {
             let counterpart = self.counterparts[group].as_ref()?;
-            nonces[group] = counterpart.nonce?;
+            nonces[self.triple.find_position(group)?] = counterpart.nonce?;
             Some(counterpart.address.clone())
         });
         let addresses = [first?, second?];
@@ -107,15 +108,18 @@ impl Rendezvous {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use sodalis_protocol::GroupSet;
     use sodalis_protocol::testing::create_roster;
+
+    const TRIPLE: Triple = Triple::without(GroupId::C);
 
     fn get_node(index: usize) -> RosterNode {
         create_roster(2, &[]).nodes.remove(index)
     }
 
     fn exchange_hellos(evaluators: &mut PerGroup<Rendezvous>) {
-        for group in GroupId::ALL {
-            for other in group.get_others() {
+        for group in TRIPLE.get_groups() {
+            for other in TRIPLE.get_peers(group) {
                 let nonce = evaluators[other].get_own_nonce();
                 evaluators[group].set_counterpart(other, Some(&get_node(0)));
                 evaluators[group].receive_nonce(other, &get_node(0).name, nonce);
@@ -125,13 +129,13 @@ mod tests {
 
     /// Returns three evaluators that agree on an attempt.
     fn create_evaluators() -> PerGroup<Rendezvous> {
-        let mut evaluators = PerGroup::from_fn(|group| Rendezvous::new(group, group as u64));
+        let mut evaluators = PerGroup::from_fn(GroupSet::FOUR, |group| Rendezvous::new(TRIPLE, group, group as u64));
         exchange_hellos(&mut evaluators);
         evaluators
     }
 
     fn get_common_id(evaluators: &PerGroup<Rendezvous>) -> Digest {
-        let ids = GroupId::ALL.map(|group| evaluators[group].find_attempt().unwrap().id);
+        let ids = TRIPLE.get_groups().map(|group| evaluators[group].find_attempt().unwrap().id);
         assert_eq!(ids, [ids[0]; 3]);
         ids[0]
     }

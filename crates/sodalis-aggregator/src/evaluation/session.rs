@@ -1,78 +1,72 @@
-//! One node's evaluation of one shard, over as many attempts as the three groups need.
+//! One node's evaluation of one shard in one triple, over as many attempts as its groups need.
 //!
-//! A session lasts until its epoch is final, also after it has its findings, because another
-//! group may lose its evaluator and need the shard redone.
+//! A session lasts until its epoch's outcome is decided, also after it has its findings, because
+//! another group may lose its evaluator and need the shard redone.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join4, ready, try_join3};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::future::{join3, try_join3};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sodalis_ledger::compress_body;
-use sodalis_mpc::{EvaluationParameters, InputEvent, MpcError, PartyIndex, evaluate_shard};
+use sodalis_mpc::{EvaluationParameters, MpcError, PartyIndex, evaluate_shard};
 use sodalis_net::CallError;
-use sodalis_net::timeouts::{
-    COUNTERPART_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, compute_arrival_interval,
-};
-use sodalis_protocol::epoch::GroupState;
+use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::Lane;
-use sodalis_protocol::{Digest, GroupId, Name, PerGroup};
-use sodalis_sketch::{Parallelism, ShardInput};
+use sodalis_protocol::{Digest, GroupId, Triple};
 use tokio::sync::{SetOnce, mpsc, watch};
 
 use super::Evaluation;
 use super::channel::{ReceiveQueue, SequencedChannel, create_channel};
-use super::messages::{DeliverMessages, Hello, ShardId};
+use super::evaluator::ShardEvaluator;
+use super::messages::{DeliverMessages, Hello, SessionId, ShardId};
 use super::rendezvous::{Attempt, Rendezvous};
 use crate::context::{NodeContext, create_peer};
-use crate::store::{CheckedShard, EpochShares};
 use crate::waiting::wait_for_value;
 
-/// Bounds the work that another group can cause, and its chances against the verification.
+/// Bounds the work that another group can cause in one triple, and its chances against the verification.
 const MAX_ATTEMPT_COUNT: usize = 32;
 const MAX_MESSAGES_PER_CALL: usize = 8;
 
 pub struct Session {
     context: Arc<NodeContext>,
-    shard_id: ShardId,
-    pub shares: Arc<EpochShares>,
+    pub id: SessionId,
+    pub evaluator: Arc<ShardEvaluator>,
     pub rendezvous: watch::Sender<Rendezvous>,
-    /// The id of the latest attempt, and its queues by sender.
-    pub receive_queues: watch::Sender<Option<(Digest, PerGroup<ReceiveQueue>)>>,
-    /// The hash of the committed manifest, and its contributors' shares.
-    inputs: SetOnce<(Digest, Vec<ShardInput>)>,
-    /// Every attempt has the same inputs, and so the same encoded findings.
-    findings: SetOnce<Bytes>,
-    /// Set by whatever makes the group vote to abort.
+    /// The id of the latest attempt, and its queues by the sender's position in the triple.
+    pub receive_queues: watch::Sender<Option<(Digest, [ReceiveQueue; 3])>>,
+    /// Set by whatever ends the session.
     failure: SetOnce<(AbortReason, String)>,
 }
 
 impl Session {
-    pub fn new(context: &Arc<NodeContext>, shares: Arc<EpochShares>, shard: usize) -> Arc<Self> {
-        let rendezvous = Rendezvous::new(context.group, context.host.generate_public_random());
+    /// `triple` must contain the node's group.
+    pub fn new(
+        context: &Arc<NodeContext>,
+        evaluator: Arc<ShardEvaluator>,
+        triple: Triple,
+    ) -> Arc<Self> {
+        let rendezvous =
+            Rendezvous::new(triple, context.group, context.host.generate_public_random());
         Arc::new(Self {
             context: context.clone(),
-            shard_id: ShardId { epoch: shares.epoch, shard },
-            shares,
+            id: SessionId { shard_id: evaluator.shard_id, triple },
+            evaluator,
             rendezvous: watch::Sender::new(rendezvous),
             receive_queues: watch::Sender::new(None),
-            inputs: SetOnce::new(),
-            findings: SetOnce::new(),
             failure: SetOnce::new(),
         })
     }
 
-    /// Runs until it is cancelled, or until a failure has made the group vote to abort.
+    /// Runs until it is cancelled, a check fails, or it has used all its attempts.
     pub(super) async fn run_session(self: Arc<Self>, evaluation: Arc<Evaluation>) {
-        let [next, previous] = self.context.group.get_others();
-        let work = join4(
+        let [next, previous] = self.id.triple.get_peers(self.context.group);
+        let work = join3(
             self.greet_counterpart(next),
             self.greet_counterpart(previous),
-            self.load_inputs_and_report(&evaluation),
             self.run_attempts(&evaluation),
         );
         let &(reason, ref cause) = tokio::select! {
@@ -80,9 +74,8 @@ impl Session {
             failure = self.failure.wait() => failure,
             (never, ..) = work => match never {},
         };
-        let ShardId { epoch, shard } = self.shard_id;
-        tracing::error!(%epoch, shard, %reason, cause, "the evaluation failed; voting to abort");
-        evaluation.results.vote_to_abort(epoch, reason);
+        evaluation.get_failure_counter(self.id.triple).inc();
+        self.evaluator.record_failure(&evaluation, self.id.triple, reason, cause);
     }
 
     fn record_failure(&self, reason: AbortReason, cause: impl ToString) {
@@ -90,74 +83,15 @@ impl Session {
         let _ = self.failure.set((reason, cause.to_string()));
     }
 
-    async fn load_inputs_and_report(&self, evaluation: &Evaluation) {
-        let (context, ShardId { epoch, shard }) = (&self.context, self.shard_id);
-        let find_manifest = |state: &GroupState| {
-            state.get_open_epochs().get(&epoch)?.manifest.clone().filter(|manifest| {
-                manifest.configuration_hash == self.shares.configuration_hash
-                    && manifest.is_evaluated(&context.get_consortium())
-            })
-        };
-        let manifest = context.wait_for_state(find_manifest).await;
-        let mut timer = evaluation.stages.start_timer(epoch, format_args!("shard {shard}"));
-        timer.record_stage("manifest", context.compute_time_since_close(epoch).unwrap_or_default());
-        match evaluation.store.load_inputs(&self.shares, &manifest, shard).await {
-            Ok(inputs) => _ = self.inputs.set((manifest.compute_hash(), inputs)),
-            Err(error) => return self.record_failure(AbortReason::LostShares, error),
-        }
-        timer.finish_stage("load");
-        let findings = self.findings.wait().await;
-        timer.finish_stage("evaluate");
-        evaluation.results.report_findings(self.shard_id, findings).await;
-        timer.finish_stage("collect");
-    }
-
-    /// Returns each shard that has arrived or arrives, until the manifest's inputs are here.
-    fn stream_inputs(self: &Arc<Self>) -> impl Stream<Item = InputEvent> + use<> {
-        // An early input that the manifest omits makes the root start again. So a member that the
-        // previous epoch lacked, and that is probably late again, joins only after the manifest.
-        let state = self.context.replica.get_state();
-        let previous_manifest = (state.get_final_epochs().values().next_back())
-            .and_then(|last| last.entry.outcome.get_manifest().cloned());
-        let is_expected = move |member: &Name| {
-            previous_manifest.as_ref().is_none_or(|it| it.contributors.contains_key(member))
-        };
-        let events = stream::unfold(Some((self.clone(), 0..0)), async |position| {
-            let (session, mut batch) = position?;
-            let arrival = tokio::select! {
-                biased;
-                (hash, inputs) = session.inputs.wait() => {
-                    let (manifest_hash, inputs) = (hash.0, inputs.clone());
-                    return Some(((None, InputEvent::Manifest { manifest_hash, inputs }), None));
-                }
-                shard = session.take_arrival(&mut batch) => shard,
-            };
-            let event = InputEvent::Arrival(arrival.input.clone());
-            Some(((Some(arrival), event), Some((session, batch))))
-        });
-        events.filter_map(move |(arrival, event)| {
-            ready(arrival.is_none_or(|it| is_expected(&it.metadata.member)).then_some(event))
-        })
-    }
-
-    /// Takes the first of the arrival indices in `batch`. If that is empty, waits for the next batch.
-    async fn take_arrival(&self, batch: &mut Range<usize>) -> Arc<CheckedShard> {
-        let ShardId { epoch, shard } = self.shard_id;
-        let arrival = self.shares.wait_for_arrival(shard, batch.start).await;
-        if batch.start == batch.end {
-            let member_count = self.context.get_consortium().get_configuration(epoch).members.len();
-            self.context.ticks.wait_for_tick(compute_arrival_interval(member_count)).await;
-            batch.end = self.shares.count_arrivals(shard);
-        }
-        batch.start += 1;
-        arrival
+    fn get_position(&self, group: GroupId) -> usize {
+        self.id.triple.find_position(group).expect("the triple contains the group")
     }
 
     pub fn create_hello(&self) -> Hello {
         Hello {
-            shard_id: self.shard_id,
+            session_id: self.id,
             sender: self.context.name.clone(),
-            configuration_hash: self.shares.configuration_hash,
+            configuration_hash: self.evaluator.shares.configuration_hash,
             nonce: self.rendezvous.borrow().get_own_nonce(),
         }
     }
@@ -210,15 +144,15 @@ impl Session {
                 continue;
             }
             evaluation.attempts.inc();
-            let parallelism = evaluation.choose_parallelism(self.shard_id, &self.shares.layout);
+            let is_repeated = used_ids.len() > 1 && self.evaluator.has_inputs();
             let is_superseded =
                 |state: &Rendezvous| state.find_attempt().as_ref() != Some(&attempt);
             tokio::select! {
                 biased;
                 () = wait_for_value(&self.rendezvous, |state| is_superseded(state).then_some(())) => {}
-                Err(cause) = self.run_attempt(&attempt, parallelism) => {
-                    let ShardId { epoch, shard } = self.shard_id;
-                    tracing::info!(%epoch, shard, cause, "an evaluation attempt was interrupted");
+                Err(cause) = self.run_attempt(evaluation, &attempt, is_repeated) => {
+                    let SessionId { shard_id: ShardId { epoch, shard }, triple } = self.id;
+                    tracing::info!(%epoch, shard, %triple, cause, "an evaluation attempt was interrupted");
                     self.rendezvous.send_modify(Rendezvous::replace_own_nonce);
                 }
             }
@@ -230,40 +164,44 @@ impl Session {
     /// Returns an error if a new attempt is needed.
     async fn run_attempt(
         self: &Arc<Self>,
+        evaluation: &Evaluation,
         attempt: &Attempt,
-        parallelism: Parallelism,
+        is_repeated: bool,
     ) -> Result<(), String> {
         let (channel, receive_queues, mut send_queues) = create_channel();
         self.receive_queues.send_replace(Some((attempt.id, receive_queues)));
         let [to_next, to_previous] = [0, 1].map(|index| {
-            let group = self.context.group.get_others()[index];
-            let queue = send_queues[group].take().expect("the two groups differ");
+            let group = self.id.triple.get_peers(self.context.group)[index];
+            let queue = send_queues[self.get_position(group)].take().expect("the two groups differ");
             self.send_messages(attempt.id, group, &attempt.addresses[index], queue)
         });
-        try_join3(self.run_engine(channel, parallelism), to_next, to_previous).await.map(drop)
+        let engine = self.run_engine(evaluation, channel, is_repeated);
+ try_join3(engine, to_next, to_previous).await.map(drop)
     }
 
     async fn run_engine(
         self: &Arc<Self>,
+        evaluation: &Evaluation,
         channel: SequencedChannel,
-        parallelism: Parallelism,
+        is_repeated: bool,
     ) -> Result<(), String> {
-        let (ShardId { epoch, shard }, consortium) = (self.shard_id, self.context.get_consortium());
+        let (ShardId { epoch, shard }, consortium) = (self.id.shard_id, self.context.get_consortium());
         let configuration = consortium.get_configuration(epoch);
         let parameters = EvaluationParameters {
             min_reporters: configuration.min_reporters,
             member_count: configuration.members.len(),
-            context: self.shard_id.compute_context(self.shares.configuration_hash),
+            context: self.id.compute_context(self.evaluator.shares.configuration_hash),
             has_idle_time: (self.context.get_group_millis())
                 .is_ok_and(|now_millis| now_millis < consortium.get_close_millis(epoch)),
-            parallelism,
+            parallelism: evaluation.choose_parallelism(self.id, &self.evaluator.shares.layout),
         };
-        let (party, session) = (PartyIndex::ALL[self.context.group.get_index()], self.clone());
+        let (party, session) = (PartyIndex::ALL[self.get_position(self.context.group)], self.clone());
         // The task records its outcome itself, so a new hello cannot discard a failed check.
         let (engine, outcome) = async move {
-            let (layout, events) = (&session.shares.layout, session.stream_inputs());
+            let evaluator = &session.evaluator;
+ let (layout, events) = (&evaluator.shares.layout, evaluator.stream_inputs(session.id.triple));
             match evaluate_shard(channel, party, layout, shard, &parameters, events).await {
-                Ok(findings) => _ = session.findings.set(compress_body(findings.encode_bytes())),
+                Ok(findings) => _ = evaluator.findings.set(compress_body(findings.encode_bytes())),
                 Err(error) if error.is_retryable() => return Err(error.to_string()),
                 Err(error @ MpcError::ContextMismatch { .. }) => {
                     session.record_failure(AbortReason::Disagreement, error);
@@ -274,7 +212,11 @@ impl Session {
         }
         .remote_handle();
         let engine = self.context.probes.progress.computations.monitor_task(engine);
-        self.context.host.spawn_compute(Box::pin(engine));
+        // A faulty group can cause repetitions, so they must not postpone the report of a delay.
+        self.context.host.spawn_compute(match is_repeated {
+            true => engine.boxed(),
+            false => evaluation.first_attempts.monitor_task(engine).boxed(),
+        });
         outcome.await
     }
 
@@ -291,7 +233,7 @@ impl Session {
         let mut sent_count = 0;
         let send_batch = |payloads: Vec<Bytes>| {
             let request = DeliverMessages {
-                shard_id: self.shard_id,
+                session_id: self.id,
                 attempt_id,
                 sequence_number: sent_count,
             };

@@ -1,0 +1,147 @@
+//! One node's work on one shard that all its triples share: the inputs and the findings.
+
+use std::ops::Range;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::ready;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use sodalis_mpc::InputEvent;
+use sodalis_net::timeouts::compute_arrival_interval;
+use sodalis_protocol::epoch::GroupState;
+use sodalis_protocol::ledger::AbortReason;
+use sodalis_protocol::{Digest, GroupId, Name, Triple};
+use sodalis_sketch::GroupShares;
+use tokio::sync::SetOnce;
+
+use super::Evaluation;
+use super::messages::ShardId;
+use crate::context::NodeContext;
+use crate::store::{CheckedShard, EpochShares};
+
+pub struct ShardEvaluator {
+    context: Arc<NodeContext>,
+    pub shard_id: ShardId,
+    pub shares: Arc<EpochShares>,
+    /// The hash of the decided manifest, and its contributors' shares.
+    inputs: SetOnce<(Digest, Vec<GroupShares>)>,
+    /// Every attempt of every triple has the same inputs, and so the same encoded findings.
+    pub findings: SetOnce<Bytes>,
+    failed_triples: Mutex<BTreeSet<Triple>>,
+}
+
+impl ShardEvaluator {
+    pub fn new(context: &Arc<NodeContext>, shares: Arc<EpochShares>, shard: usize) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            shard_id: ShardId { epoch: shares.epoch, shard },
+            shares,
+            inputs: SetOnce::new(),
+            findings: SetOnce::new(),
+            failed_triples: Mutex::default(),
+        })
+    }
+
+    pub fn has_inputs(&self) -> bool {
+        self.inputs.initialized()
+    }
+
+    pub fn has_failed_triple(&self) -> bool {
+        !self.failed_triples.lock().is_empty()
+    }
+
+    /// Votes to abort once every triple with this group has failed. With four groups, one of those
+    /// triples excludes the faulty group, which therefore cannot cause the vote.
+    pub(super) fn record_failure(
+        &self,
+        evaluation: &Evaluation,
+        triple: Triple,
+        reason: AbortReason,
+        cause: &str,
+    ) {
+        let mut failed_triples = self.failed_triples.lock();
+        failed_triples.insert(triple);
+        let mut triples = self.shares.groups.list_triples();
+        if triples.all(|it| !it.contains(self.context.group) || failed_triples.contains(&it)) {
+            return self.vote_to_abort(evaluation, reason, cause);
+        }
+        let ShardId { epoch, shard } = self.shard_id;
+        tracing::error!(%epoch, shard, %triple, %reason, cause, "the evaluation failed in one triple");
+    }
+
+    fn vote_to_abort(&self, evaluation: &Evaluation, reason: AbortReason, cause: &str) {
+        let ShardId { epoch, shard } = self.shard_id;
+        tracing::error!(%epoch, shard, %reason, cause, "the evaluation failed; voting to abort");
+        evaluation.results.vote_to_abort(epoch, reason);
+    }
+
+    /// Loads the manifest's inputs, and reports the findings of the first triple that finishes.
+    pub(super) async fn load_inputs_and_report(self: Arc<Self>, evaluation: Arc<Evaluation>) {
+        let evaluation = &*evaluation;
+        let (context, ShardId { epoch, shard }) = (&self.context, self.shard_id);
+        let find_manifest = |state: &GroupState| {
+            state.get_open_epochs().get(&epoch)?.manifest.clone().filter(|manifest| {
+                manifest.configuration_hash == self.shares.configuration_hash
+                    && manifest.is_evaluated(&context.get_consortium())
+            })
+        };
+        let manifest = context.wait_for_state(find_manifest).await;
+        let mut timer = evaluation.stages.start_timer(epoch, format_args!("shard {shard}"));
+        timer.record_stage("manifest", context.compute_time_since_close(epoch).unwrap_or_default());
+        match evaluation.store.load_inputs(&self.shares, &manifest, shard).await {
+            Ok(inputs) => _ = self.inputs.set((manifest.compute_hash(), inputs)),
+            Err(error) => return self.vote_to_abort(evaluation, AbortReason::LostShares, &error.to_string()),
+        }
+        timer.finish_stage("load");
+        let findings = self.findings.wait().await;
+        timer.finish_stage("evaluate");
+        evaluation.results.report_findings(self.shard_id, findings).await;
+        timer.finish_stage("collect");
+    }
+
+    /// Returns each shard that has arrived or arrives, until the manifest's inputs are here. The
+    /// components are folded for `triple`.
+    pub fn stream_inputs(self: &Arc<Self>, triple: Triple) -> impl Stream<Item = InputEvent> + use<> {
+        // An early input that the manifest omits makes the root start again. So a member that the
+        // previous epoch lacked, and that is probably late again, joins only after the manifest.
+        let state = self.context.replica.get_state();
+        let previous_manifest = (state.get_final_epochs().values().next_back())
+            .and_then(|last| last.entry.outcome.get_manifest().cloned());
+        let is_expected = move |member: &Name| {
+            previous_manifest.as_ref().is_none_or(|it| it.contributors.contains_key(member))
+        };
+        let group_indices = triple.get_groups().map(GroupId::get_index);
+        let fold_shares = move |shares: &GroupShares| shares.fold_components(group_indices);
+        let events = stream::unfold(Some((self.clone(), 0..0)), move |position| async move {
+            let (evaluator, mut batch) = position?;
+            let arrival = tokio::select! {
+                biased;
+                (hash, inputs) = evaluator.inputs.wait() => {
+                    let (manifest_hash, inputs) = (hash.0, inputs.iter().map(fold_shares).collect());
+                    return Some(((None, InputEvent::Manifest { manifest_hash, inputs }), None));
+                }
+                shard = evaluator.take_arrival(&mut batch) => shard,
+            };
+            let event = InputEvent::Arrival(fold_shares(&arrival.shares));
+            Some(((Some(arrival), event), Some((evaluator, batch))))
+        });
+        events.filter_map(move |(arrival, event)| {
+            ready(arrival.is_none_or(|it| is_expected(&it.metadata.member)).then_some(event))
+        })
+    }
+
+    /// Takes the first of the arrival indices in `batch`. If that is empty, waits for the next batch.
+    async fn take_arrival(&self, batch: &mut Range<usize>) -> Arc<CheckedShard> {
+        let ShardId { epoch, shard } = self.shard_id;
+        let arrival = self.shares.wait_for_arrival(shard, batch.start).await;
+        if batch.start == batch.end {
+            let member_count = self.context.get_consortium().get_configuration(epoch).members.len();
+            self.context.ticks.wait_for_tick(compute_arrival_interval(member_count)).await;
+            batch.end = self.shares.count_arrivals(shard);
+        }
+        batch.start += 1;
+        arrival
+    }
+}
