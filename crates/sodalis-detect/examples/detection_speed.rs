@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
-use sodalis_sketch::{Sharing, 
-    Layout, LayoutParameters, Level, Parallelism, Report, build_sketch_in_parallel, split_sketch,
+use sodalis_sketch::{
+    Layout, LayoutParameters, Level, Parallelism, Report, Sharing, build_sketch_in_parallel,
+    split_sketch,
 };
 use traffic::*;
 
@@ -114,7 +115,11 @@ fn main() {
         let close_instant = Instant::now();
         let report = measure_cpu_time(&mut close_time, || member.run_epoch([])).report;
         measure_cpu_time(&mut sketch_time, || {
-            split_sketch(&build_sketch_in_parallel(&layout, &[&report], parallelism).0, Sharing::new(3, 0), &[0; 32])
+            split_sketch(
+                &build_sketch_in_parallel(&layout, &[&report], parallelism).0,
+                Sharing::new(3, 0),
+                &[0; 32],
+            )
         });
         let wall_time = close_instant.elapsed();
         let to_record_nanos =

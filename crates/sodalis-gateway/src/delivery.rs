@@ -73,6 +73,7 @@ impl Gateway {
             epoch,
             member: self.member.clone(),
             submission_id,
+            group_count: self.get_consortium().get_configuration(epoch).get_groups().len(),
             receipts: Default::default(),
             inclusion: Some(Inclusion::Included),
             losses: [LossCause::RecordLost.into()].into(),
@@ -142,7 +143,8 @@ impl Gateway {
             return self.update_outbox(epoch, remove_files).await;
         };
         // The state of a record with an inclusion is fixed.
-        let is_open = record.inclusion.is_none() && record.get_state() == SubmissionState::Pending;
+        let is_open = record.inclusion.is_none()
+            && matches!(record.get_state(), SubmissionState::Pending | SubmissionState::Secured);
         let submission = submission.filter(|_| is_open);
         let receipts = submission.map(|submission| self.resend_submission(submission));
         self.deliver_submission(record, receipts, async {}).await;
@@ -253,7 +255,7 @@ impl Gateway {
         self.metrics.count_submission(state);
         let verdicts: Vec<_> = record.receipts.values().map(|r| (r.group, r.verdict)).collect();
         let outcome = match state {
-            SubmissionState::Acknowledged => return,
+            SubmissionState::Acknowledged | SubmissionState::Secured => return,
             SubmissionState::Refused => "the submission was refused",
             SubmissionState::Pending => "the epoch is final, and this gateway lacks 3 acceptances",
         };

@@ -115,9 +115,12 @@ impl Metrics {
         for status in [Status::Published, Status::Withheld, Status::Failed] {
             metrics.get_result_counter(status);
         }
-        for state in
-            [SubmissionState::Pending, SubmissionState::Acknowledged, SubmissionState::Refused]
-        {
+        for state in [
+            SubmissionState::Pending,
+            SubmissionState::Secured,
+            SubmissionState::Acknowledged,
+            SubmissionState::Refused,
+        ] {
             metrics.get_submission_counter(state);
         }
         metrics

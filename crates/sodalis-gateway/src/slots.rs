@@ -65,7 +65,9 @@ impl PartSink for BuildSink {
 impl Gateway {
     /// Takes a few milliseconds on the calling thread, because the compute threads may all be busy.
     pub(super) fn prepare_upload(&self, epoch: Epoch) -> PreparedUpload {
-        let builder = SubmissionBuilder::new(self.get_consortium(), self.member.clone(), epoch);
+        let primaries = self.uploader.get_primaries(epoch);
+        let builder =
+            SubmissionBuilder::new(self.get_consortium(), self.member.clone(), epoch, primaries);
         let configuration = builder.consortium.get_configuration(epoch);
         let offset = Duration::from_millis(self.settings.get_offset_millis(&configuration.timing));
         let node_rate = self.settings.node_mbit_per_second.unwrap_or(DEFAULT_NODE_MBIT_PER_SECOND);
@@ -100,7 +102,10 @@ impl Gateway {
     ) {
         let hash = self.get_consortium().get_configuration_hash(epoch);
         let builder = &prepared.builder;
-        if builder.epoch != epoch || builder.consortium.get_configuration_hash(epoch) != hash {
+        if builder.epoch != epoch
+            || builder.consortium.get_configuration_hash(epoch) != hash
+            || builder.primaries != self.uploader.get_primaries(epoch)
+        {
             prepared = self.prepare_upload(epoch);
         }
         let (built, receipts) = match self.run_slots(&mut prepared, closed_epoch.shared()).await {

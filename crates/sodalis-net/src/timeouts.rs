@@ -205,6 +205,8 @@ pub const MAX_OVERDUE_POLL_DURATION: Duration = from_millis(800);
 /// A gateway polls another node if the answer is this late. It doubles with each timeout.
 pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(200);
 pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
+/// A gateway also uploads to the spare if the third acceptance is missing this long after the second.
+pub const SPARE_UPLOAD_DELAY: Duration = from_millis(500);
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
 pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
 /// Returns the interval at which a node starts the checks of the headers that it has received since

@@ -3,6 +3,7 @@
 //! A gateway signs a [`submission`] under the consortium's [`config`]. Each aggregator group runs
 //! the [`epoch`] state machine, and the three groups together sign one [`ledger`] entry per epoch.
 
+pub mod acceptance;
 pub mod config;
 pub mod epoch;
 pub mod ledger;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::ShardDescriptor;
 
+use crate::acceptance::{Acceptance, AcceptanceCertificate};
 use crate::epoch::Roster;
 use crate::ledger::ChainHead;
 use crate::rpc::{Access, Lane, Rpc};
@@ -58,7 +59,7 @@ impl Rpc for Announce {
     type Response = ();
 }
 
-/// Uploads one shard to its evaluator in group `i`. The attachments are components `i` and `i + 1`.
+/// Uploads one shard to its evaluator in a group. The attachments are that group's components.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UploadShard {
     pub epoch: Epoch,
@@ -83,6 +84,12 @@ impl Rpc for UploadShard {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub header: Arc<Signed<SubmissionHeader>>,
+    /// Set once the caller has collected enough acceptances.
+    pub certificate: Option<Arc<AcceptanceCertificate>>,
+    /// Whether the caller uploads shares to this group. The spare normally gets none.
+    pub has_shares: bool,
+    /// Whether the caller has this group's acceptance. If not, the node answers as soon as it has one.
+    pub has_acceptance: bool,
     /// The node answers as soon as its group has a newer roster.
     pub roster_generation: u64,
     /// The node answers after this time at the latest.
@@ -100,8 +107,10 @@ pub enum SubmitResponse {
         missing_shards: BTreeSet<usize>,
         /// Set if it is newer than the caller's.
         roster: Option<Arc<Roster>>,
-        /// Whether the submission's `Accept` is committed. A long poll ends when that happens.
-        is_accepted: bool,
+        /// Set if the group has accepted the submission, and the caller lacks that statement.
+        acceptance: Option<Signed<Acceptance>>,
+        /// Whether the group has committed the submission's certificate.
+        is_certified: bool,
     },
 }
 

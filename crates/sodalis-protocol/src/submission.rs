@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{ShardDescriptor, Sharing, get_missing_component};
 
 use crate::{
-    Configuration, Triple, Consortium, Digest, Epoch, Gap, GroupId, Name, Party, SignatureError, Signed, Statement,
+    Configuration, Consortium, Digest, Epoch, Gap, GroupId, Name, Party, SignatureError, Signed,
+    Statement, Triple,
 };
 
 /// A gateway sends each shard on schedule, and a fresh one if it falls behind.

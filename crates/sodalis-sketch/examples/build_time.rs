@@ -6,9 +6,9 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sodalis_sketch::{Sharing, 
-    Attributes, Layout, LayoutParameters, Parallelism, Report, SecretLimits, SketchBuilder,
-    split_shard,
+use sodalis_sketch::{
+    Attributes, Layout, LayoutParameters, Parallelism, Report, SecretLimits, Sharing,
+    SketchBuilder, split_shard,
 };
 
 #[global_allocator]

@@ -39,7 +39,9 @@ impl GroupShares {
     /// Returns the blobs of the components for whose index `is_selected` holds.
     pub fn select_blobs(&self, is_selected: impl Fn(usize) -> bool) -> Vec<Bytes> {
         let held = list_held_components(self.blobs.len() + 1, self.group_index).zip(&self.blobs);
-        held.filter(|(component, _)| is_selected(*component)).map(|(_, blob)| blob.clone()).collect()
+        held.filter(|(component, _)| is_selected(*component))
+            .map(|(_, blob)| blob.clone())
+            .collect()
     }
 
     /// Returns this group's input to an evaluation in which party `i` is the group with the index

@@ -48,7 +48,8 @@ pub use reader::ShardReader;
 pub use report::{Report, Vote};
 pub use secret::SecretBuffer;
 pub use sharing::{
-    ShareError, Sharing, get_missing_component, list_held_components, open_folded_component, SplitShard, create_filler_shard, get_component_size,
-    open_component, split_shard, split_sketch,
+    ShareError, Sharing, SplitShard, create_filler_shard, get_component_size,
+    get_missing_component, list_held_components, open_component, open_folded_component,
+    split_shard, split_sketch,
 };
 pub use sketch::{Shard, Sketch, TableSeed};

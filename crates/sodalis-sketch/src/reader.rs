@@ -65,7 +65,9 @@ impl<'a> ShardReader<'a> {
         window_size: usize,
         scratch: &'b mut [u8],
     ) -> &'b [u8] {
-        if let Contents::Explicit(bytes) = self.first && self.folded.is_empty() {
+        if let Contents::Explicit(bytes) = self.first
+            && self.folded.is_empty()
+        {
             return &bytes[range];
         }
         let output = &mut scratch[..range.len()];

@@ -131,17 +131,18 @@ pub fn split_shard(shard: &Shard, sharing: Sharing, context: &[u8; 32]) -> Split
     let witness_commitment = compute_witness_commitment(explicit_blob, witness_start);
     let table_seed = shard.table_seed;
     SplitShard {
-        descriptor: ShardDescriptor { table_seed, explicit_component, commitments, witness_commitment },
+        descriptor: ShardDescriptor {
+            table_seed,
+            explicit_component,
+            commitments,
+            witness_commitment,
+        },
         blobs: blobs.into_iter().map(Bytes::from_owner).collect(),
     }
 }
 
 /// Applies [`split_shard`] to every shard.
-pub fn split_sketch(
-    sketch: &Sketch,
-    sharing: Sharing,
-    context: &[u8; 32],
-) -> Vec<SplitShard> {
+pub fn split_sketch(sketch: &Sketch, sharing: Sharing, context: &[u8; 32]) -> Vec<SplitShard> {
     sketch.shards.iter().map(|shard| split_shard(shard, sharing, context)).collect()
 }
 

@@ -9,8 +9,8 @@ use sodalis_protocol::{
     Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey, Triple,
 };
 use sodalis_sketch::{
-    CountBaselines, Layout, Level, Overflow, Parallelism, Report, SecretLimits, Sharing, SketchBuilder,
-    SplitShard, create_filler_shard, split_shard,
+    CountBaselines, Layout, Level, Overflow, Parallelism, Report, SecretLimits, Sharing,
+    SketchBuilder, SplitShard, create_filler_shard, split_shard,
 };
 
 use crate::{Submission, SubmissionRecord};

@@ -11,21 +11,22 @@ use std::fmt;
 use bytes::Bytes;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::submission::{
-    SubmissionHeader, compute_shard_ids, compute_share_context, choose_sharing,
+    SubmissionHeader, choose_sharing, compute_shard_ids, compute_share_context,
 };
 use sodalis_protocol::{
     Consortium, Digest, Epoch, Gap, Keyring, Name, SignatureError, Signed, Statement, Triple,
 };
 use sodalis_sketch::{
-    ShardDescriptor, ShardPosition, Sketch, SplitShard, get_component_size,
-    split_sketch,
+    ShardDescriptor, ShardPosition, Sketch, SplitShard, get_component_size, split_sketch,
 };
 
 pub use builder::{BuiltSubmission, PartSink, SubmissionBuilder, UploadPart};
 pub use record::{Inclusion, SubmissionRecord, SubmissionState, Violation};
 pub use schedule::{DEFAULT_NODE_MBIT_PER_SECOND, UploadSchedule, count_upload_bytes};
 pub use scheduled_upload::{ScheduledUpload, UploadAction};
-pub use upload::{UploadSender, Uploader, list_configured_peers, list_current_peers};
+pub use upload::{
+    UploadProgress, UploadSender, Uploader, list_configured_peers, list_current_peers,
+};
 
 /// A signed header and all components of every shard, which together disclose the sketch.
 pub struct Submission {
@@ -81,6 +82,11 @@ impl Submission {
             descriptors,
             components: (shards.into_iter()).map(|shard| shard.blobs).collect(),
         })
+    }
+
+    /// Returns the number of groups, which is that of each shard's components.
+    pub fn get_group_count(&self) -> usize {
+        self.components[0].len()
     }
 
     pub fn get_shard(&self, shard_index: usize) -> SplitShard {

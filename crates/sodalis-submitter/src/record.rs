@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::quorum::Quorums;
 use sodalis_protocol::submission::{Receipt, Verdict};
-use sodalis_protocol::{Digest, Epoch, GroupId, Loss, Name, Signed};
+use sodalis_protocol::{Digest, Epoch, GroupId, GroupSet, Loss, Name, Signed};
 
 use super::Submission;
 
@@ -14,6 +15,9 @@ pub struct SubmissionRecord {
     pub epoch: Epoch,
     pub member: Name,
     pub submission_id: Digest,
+    /// The number of groups in the epoch. A record of a consortium of three groups omits it.
+    #[serde(default = "get_default_group_count", skip_serializing_if = "is_default_group_count")]
+    pub group_count: usize,
     /// Verified.
     pub receipts: BTreeMap<GroupId, Signed<Receipt>>,
     /// Set once the epoch is final.
@@ -23,12 +27,22 @@ pub struct SubmissionRecord {
     pub losses: BTreeSet<Loss>,
 }
 
+fn get_default_group_count() -> usize {
+    GroupSet::THREE.len()
+}
+
+fn is_default_group_count(group_count: &usize) -> bool {
+    *group_count == get_default_group_count()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionState {
-    /// Neither of the others. It is permanent once the inclusion is known.
+    /// None of the others. It is permanent once the inclusion is known.
     Pending,
-    /// The record holds an acceptance from all three groups.
+    /// Three of four groups have signed that it is counted, unless its epoch fails.
+    Secured,
+    /// Every group has signed that.
     Acknowledged,
     /// Two groups refused it.
     Refused,
@@ -49,7 +63,7 @@ pub enum Inclusion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Violation {
-    #[error("the entry omits a submission that all three groups accepted")]
+    #[error("the entry omits a submission that at least three groups accepted")]
     AcknowledgedButExcluded,
     #[error("the entry counts a submission that two groups refused")]
     RefusedButIncluded,
@@ -63,6 +77,7 @@ impl SubmissionRecord {
             epoch: submission.header.epoch,
             member: submission.header.member.clone(),
             submission_id: submission.id,
+            group_count: submission.get_group_count(),
             receipts: BTreeMap::new(),
             inclusion: None,
             losses: BTreeSet::new(),
@@ -71,20 +86,27 @@ impl SubmissionRecord {
 
     /// Returns whether every receipt is for this submission, as it is unless the record is damaged.
     pub fn is_consistent(&self) -> bool {
-        self.receipts.iter().all(|(&group, receipt)| {
-            (receipt.group, receipt.epoch, &receipt.member, receipt.submission_id)
-                == (group, self.epoch, &self.member, self.submission_id)
-        })
+        GroupSet::with_count(self.group_count).is_ok()
+            && self.receipts.iter().all(|(&group, receipt)| {
+                (receipt.group, receipt.epoch, &receipt.member, receipt.submission_id)
+                    == (group, self.epoch, &self.member, self.submission_id)
+            })
     }
 
     pub fn get_state(&self) -> SubmissionState {
         let receipts = self.receipts.values();
         let accepted_count =
             receipts.filter(|receipt| receipt.verdict == Verdict::Accepted).count();
-        match (accepted_count, self.receipts.len() - accepted_count) {
-            (3, _) => SubmissionState::Acknowledged,
-            (_, 2..) => SubmissionState::Refused,
-            _ => SubmissionState::Pending,
+        let quorums =
+            Quorums::new(GroupSet::with_count(self.group_count).unwrap_or(GroupSet::FOUR));
+        if accepted_count >= self.group_count {
+            SubmissionState::Acknowledged
+        } else if accepted_count >= quorums.certificate {
+            SubmissionState::Secured
+        } else if self.receipts.len() - accepted_count >= quorums.one_honest {
+            SubmissionState::Refused
+        } else {
+            SubmissionState::Pending
         }
     }
 
@@ -99,9 +121,10 @@ impl SubmissionRecord {
         };
         self.inclusion = Some(inclusion);
         match (self.get_state(), inclusion) {
-            (SubmissionState::Acknowledged, Inclusion::Excluded | Inclusion::Replaced) => {
-                Err(Violation::AcknowledgedButExcluded)
-            }
+            (
+                SubmissionState::Acknowledged | SubmissionState::Secured,
+                Inclusion::Excluded | Inclusion::Replaced,
+            ) => Err(Violation::AcknowledgedButExcluded),
             (SubmissionState::Refused, Inclusion::Included) => Err(Violation::RefusedButIncluded),
             (_, Inclusion::Replaced) => Err(Violation::ForeignSubmission),
             _ => Ok(()),

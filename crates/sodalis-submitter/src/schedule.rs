@@ -72,8 +72,7 @@ impl UploadSchedule {
         let layout = configuration.create_layout(*first_epoch);
         let shard_sizes = (0..layout.get_shard_count()).map(|it| count_shard_bytes(&layout, it));
         // Two of the three primaries get the explicit component.
-        let byte_count =
-            shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / 3;
+        let byte_count = shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / 3;
         // A transfer in the late slot takes at most as long as the other slots together.
         let last_slot = self.slots[self.slots.len() - 1];
         let end = self.late_slot.map_or(last_slot, |slot| slot + last_slot - self.slots[0]);

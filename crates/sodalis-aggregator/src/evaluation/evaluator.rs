@@ -1,7 +1,7 @@
 //! One node's work on one shard that all its triples share: the inputs and the findings.
 
-use std::ops::Range;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -92,7 +92,9 @@ impl ShardEvaluator {
         timer.record_stage("manifest", context.compute_time_since_close(epoch).unwrap_or_default());
         match evaluation.store.load_inputs(&self.shares, &manifest, shard).await {
             Ok(inputs) => _ = self.inputs.set((manifest.compute_hash(), inputs)),
-            Err(error) => return self.vote_to_abort(evaluation, AbortReason::LostShares, &error.to_string()),
+            Err(error) => {
+                return self.vote_to_abort(evaluation, AbortReason::LostShares, &error.to_string());
+            }
         }
         timer.finish_stage("load");
         let findings = self.findings.wait().await;
@@ -103,7 +105,10 @@ impl ShardEvaluator {
 
     /// Returns each shard that has arrived or arrives, until the manifest's inputs are here. The
     /// components are folded for `triple`.
-    pub fn stream_inputs(self: &Arc<Self>, triple: Triple) -> impl Stream<Item = InputEvent> + use<> {
+    pub fn stream_inputs(
+        self: &Arc<Self>,
+        triple: Triple,
+    ) -> impl Stream<Item = InputEvent> + use<> {
         // An early input that the manifest omits makes the root start again. So a member that the
         // previous epoch lacked, and that is probably late again, joins only after the manifest.
         let state = self.context.replica.get_state();

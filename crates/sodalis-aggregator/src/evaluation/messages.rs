@@ -78,8 +78,9 @@ impl Evaluation {
         let (group, _) = self.authorize_counterpart(caller, hello.session_id.triple)?;
         limit_waiting(hello.session_id, async {
             let find_session = |sessions: &_| {
-                find_session(sessions, hello.session_id)
-                    .filter(|session| session.evaluator.shares.configuration_hash == hello.configuration_hash)
+                find_session(sessions, hello.session_id).filter(|session| {
+                    session.evaluator.shares.configuration_hash == hello.configuration_hash
+                })
             };
             let session = wait_for_value(&self.sessions, find_session).await;
             wait_for_value(&session.rendezvous, |rendezvous| {
@@ -146,6 +147,8 @@ async fn limit_waiting<T>(
     handler: impl Future<Output = Result<T, CallError>>,
 ) -> Result<T, CallError> {
     timeout(CATCH_UP_TIMEOUT, handler).await.map_err(|_| {
-        CallError::Unavailable(format!("no matching attempt of triple {triple} at shard {shard} of epoch {epoch}"))
+        CallError::Unavailable(format!(
+            "no matching attempt of triple {triple} at shard {shard} of epoch {epoch}"
+        ))
     })?
 }

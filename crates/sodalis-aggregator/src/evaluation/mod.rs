@@ -62,9 +62,9 @@ pub fn start_evaluation(
         results: ResultCollector::add_routes(context, &stages, router),
         sessions: watch::Sender::default(),
         first_attempts: TaskMonitor::default(),
- stages,
+        stages,
         attempts: Counter::default(),
- failures: Family::default(),
+        failures: Family::default(),
     });
     router.add_route(&evaluation, Evaluation::serve_hello);
     router.add_route_with_attachments(&evaluation, |evaluation, caller, request, payloads| {
@@ -87,7 +87,11 @@ impl Evaluation {
     }
 
     /// Returns the threads of `shard_id`. Threads beyond the cores would only add wake-ups.
-    fn choose_parallelism(&self, SessionId { shard_id, triple }: SessionId, layout: &Layout) -> Parallelism {
+    fn choose_parallelism(
+        &self,
+        SessionId { shard_id, triple }: SessionId,
+        layout: &Layout,
+    ) -> Parallelism {
         let (host, sessions) = (&self.context.host, self.sessions.borrow());
         let shards = (sessions.keys())
             .filter(|it| it.shard_id.epoch == shard_id.epoch && it.triple == triple)

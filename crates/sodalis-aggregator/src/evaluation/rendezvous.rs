@@ -129,7 +129,8 @@ mod tests {
 
     /// Returns three evaluators that agree on an attempt.
     fn create_evaluators() -> PerGroup<Rendezvous> {
-        let mut evaluators = PerGroup::from_fn(GroupSet::FOUR, |group| Rendezvous::new(TRIPLE, group, group as u64));
+        let mut evaluators =
+            PerGroup::from_fn(GroupSet::FOUR, |group| Rendezvous::new(TRIPLE, group, group as u64));
         exchange_hellos(&mut evaluators);
         evaluators
     }

@@ -172,11 +172,12 @@ impl Session {
         self.receive_queues.send_replace(Some((attempt.id, receive_queues)));
         let [to_next, to_previous] = [0, 1].map(|index| {
             let group = self.id.triple.get_peers(self.context.group)[index];
-            let queue = send_queues[self.get_position(group)].take().expect("the two groups differ");
+            let queue =
+                send_queues[self.get_position(group)].take().expect("the two groups differ");
             self.send_messages(attempt.id, group, &attempt.addresses[index], queue)
         });
         let engine = self.run_engine(evaluation, channel, is_repeated);
- try_join3(engine, to_next, to_previous).await.map(drop)
+        try_join3(engine, to_next, to_previous).await.map(drop)
     }
 
     async fn run_engine(
@@ -185,7 +186,8 @@ impl Session {
         channel: SequencedChannel,
         is_repeated: bool,
     ) -> Result<(), String> {
-        let (ShardId { epoch, shard }, consortium) = (self.id.shard_id, self.context.get_consortium());
+        let (ShardId { epoch, shard }, consortium) =
+            (self.id.shard_id, self.context.get_consortium());
         let configuration = consortium.get_configuration(epoch);
         let parameters = EvaluationParameters {
             min_reporters: configuration.min_reporters,
@@ -195,11 +197,13 @@ impl Session {
                 .is_ok_and(|now_millis| now_millis < consortium.get_close_millis(epoch)),
             parallelism: evaluation.choose_parallelism(self.id, &self.evaluator.shares.layout),
         };
-        let (party, session) = (PartyIndex::ALL[self.get_position(self.context.group)], self.clone());
+        let (party, session) =
+            (PartyIndex::ALL[self.get_position(self.context.group)], self.clone());
         // The task records its outcome itself, so a new hello cannot discard a failed check.
         let (engine, outcome) = async move {
             let evaluator = &session.evaluator;
- let (layout, events) = (&evaluator.shares.layout, evaluator.stream_inputs(session.id.triple));
+            let (layout, events) =
+                (&evaluator.shares.layout, evaluator.stream_inputs(session.id.triple));
             match evaluate_shard(channel, party, layout, shard, &parameters, events).await {
                 Ok(findings) => _ = evaluator.findings.set(compress_body(findings.encode_bytes())),
                 Err(error) if error.is_retryable() => return Err(error.to_string()),
@@ -232,11 +236,8 @@ impl Session {
         let (client, peer) = (&self.context.client, &create_peer(group, address));
         let mut sent_count = 0;
         let send_batch = |payloads: Vec<Bytes>| {
-            let request = DeliverMessages {
-                session_id: self.id,
-                attempt_id,
-                sequence_number: sent_count,
-            };
+            let request =
+                DeliverMessages { session_id: self.id, attempt_id, sequence_number: sent_count };
             sent_count += payloads.len() as u64;
             self.context.probes.progress.record_step();
             async move {

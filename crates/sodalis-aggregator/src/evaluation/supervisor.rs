@@ -67,7 +67,8 @@ impl EpochTasks {
         self.triples.extend(triples.filter(|triple| triple.contains(context.group)));
         self.roster_generations =
             PerGroup::from_fn(shares.groups, |group| state.get_roster(group).generation);
-        if self.triples.is_empty() || (self.triples.len(), self.roster_generations) == old_assignment
+        if self.triples.is_empty()
+            || (self.triples.len(), self.roster_generations) == old_assignment
         {
             return false;
         }
@@ -80,11 +81,13 @@ impl EpochTasks {
                 self.shards.remove(&shard);
                 continue;
             }
-            let ShardTasks { evaluator, sessions, .. } = self.shards.entry(shard).or_insert_with(|| {
-                let evaluator = ShardEvaluator::new(context, shares.clone(), shard);
-                let _task = spawn_task(evaluator.clone().load_inputs_and_report(evaluation.clone()));
-                ShardTasks { evaluator, sessions: BTreeMap::new(), _task }
-            });
+            let ShardTasks { evaluator, sessions, .. } =
+                self.shards.entry(shard).or_insert_with(|| {
+                    let evaluator = ShardEvaluator::new(context, shares.clone(), shard);
+                    let _task =
+                        spawn_task(evaluator.clone().load_inputs_and_report(evaluation.clone()));
+                    ShardTasks { evaluator, sessions: BTreeMap::new(), _task }
+                });
             for &triple in &self.triples {
                 let (session, _) = sessions.entry(triple).or_insert_with(|| {
                     let session = Session::new(context, evaluator.clone(), triple);

@@ -39,7 +39,9 @@ impl Evaluation {
         };
         let wait_until = async |condition: fn(&EpochState) -> bool| {
             context
-                .wait_for_state(|state| condition(state.get_open_epochs().get(&epoch)?).then_some(()))
+                .wait_for_state(|state| {
+                    condition(state.get_open_epochs().get(&epoch)?).then_some(())
+                })
                 .await
         };
         wait_until(|open| open.manifest.is_some()).await;

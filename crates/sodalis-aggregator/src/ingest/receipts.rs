@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_net::timeouts::{CATCH_UP_TIMEOUT, MIN_POLL_DURATION};
+use sodalis_net::timeouts::CATCH_UP_TIMEOUT;
 use sodalis_net::{CallError, Caller};
+use sodalis_protocol::acceptance::Acceptance;
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::submission::{
@@ -26,7 +27,7 @@ impl Ingest {
     pub(super) async fn serve_submit(
         self: Arc<Self>,
         caller: Caller,
-        Submit { header, roster_generation, wait_millis }: Submit,
+        Submit { header, certificate, has_acceptance, roster_generation, wait_millis, .. }: Submit,
     ) -> Result<SubmitResponse, CallError> {
         if caller.party != Party::Member(header.member.clone()) {
             let cause = format!("{} may not submit as {}", caller.party, header.member);
@@ -47,8 +48,6 @@ impl Ingest {
         let is_accepted = |state: &GroupState| {
             state.find_verdict(header.epoch, &header.member, id) == Some(Verdict::Accepted)
         };
-        // A short poll reports the `Accept` soon enough at its expiry.
-        let ends_at_accept = wait_duration > MIN_POLL_DURATION && !is_accepted(&state);
         loop {
             let (phase, state) = (*phases.borrow_and_update(), context.replica.get_state());
             if let Some(answer) = self.find_answer(&state, &header, id, phase) {
@@ -57,9 +56,16 @@ impl Ingest {
             let roster = state.get_roster(context.group);
             let roster = (roster.generation > roster_generation).then(|| roster.clone());
             let is_accepted = is_accepted(&state);
-            if roster.is_some() || expiry.is_elapsed() || ends_at_accept && is_accepted {
-                let missing_shards = std::mem::take(&mut *progress.missing_shards.lock());
-                return Ok(SubmitResponse::Pending { missing_shards, roster, is_accepted });
+            let has_new_acceptance = is_accepted && !has_acceptance;
+            if roster.is_some() || expiry.is_elapsed() || has_new_acceptance {
+                return Ok(SubmitResponse::Pending {
+                    acceptance: has_new_acceptance
+                        .then(|| self.sign_acceptance(&header, id))
+                        .transpose()?,
+                    is_certified: certificate.is_some() && is_accepted,
+                    missing_shards: std::mem::take(&mut *progress.missing_shards.lock()),
+                    roster,
+                });
             }
             tokio::select! {
                 biased;
@@ -139,6 +145,18 @@ impl Ingest {
             }
             _ => Some(Answer::Receipt(verdict)),
         }
+    }
+
+    fn sign_acceptance(
+        &self,
+        header: &SubmissionHeader,
+        submission_id: Digest,
+    ) -> Result<Signed<Acceptance>, CallError> {
+        let (context, &SubmissionHeader { epoch, gap, .. }) = (&self.context, header);
+        let (group, member) = (context.group, header.member.clone());
+        let acceptance = Acceptance { epoch, group, member, submission_id, gap };
+        let signed = context.get_keyring().sign_statement(acceptance, &context.get_consortium());
+        signed.map_err(CallError::from_unavailability)
     }
 
     fn create_response(

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_protocol::submission::{
-    MAX_UPLOADS_PER_EPOCH, SubmissionHeader,
-};
+use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupSet, Name};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
@@ -75,7 +73,7 @@ impl EpochShares {
             epoch,
             configuration_hash: consortium.get_configuration_hash(epoch),
             groups: configuration.get_groups(),
- members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
+            members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
             arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
             last_arrival_time: Mutex::new(Instant::now()),
             creation_time: Instant::now(),

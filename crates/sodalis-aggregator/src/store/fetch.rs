@@ -89,7 +89,8 @@ impl ShareStore {
             })?;
             if let Some((header, shard)) = shares.find_shard(&member, *id, shard) {
                 records.push(ShardRecord::new(&header, &shard));
-                blobs.extend(shard.shares.select_blobs(|component| components.contains(&component)));
+                blobs
+                    .extend(shard.shares.select_blobs(|component| components.contains(&component)));
             }
         }
         Ok((records, blobs))

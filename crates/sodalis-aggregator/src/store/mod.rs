@@ -31,8 +31,8 @@ use tokio::task::JoinSet;
 
 pub use copies::{StoreCopy, wait_until_stalled};
 pub use epoch_shares::{EpochShares, Origin, SubmittedShard};
-use files::ShareFiles;
 pub use fetch::FetchShares;
+use files::ShareFiles;
 pub use shard::{CheckedShard, ShardMetadata, ShardRecord};
 
 use crate::context::NodeContext;

@@ -52,7 +52,8 @@ impl ShareStore {
             inputs
         };
         let (components, answer_periods) = Default::default();
- let recovery = Recovery { store: self, shares, manifest, shard, components, answer_periods };
+        let recovery =
+            Recovery { store: self, shares, manifest, shard, components, answer_periods };
         tokio::select! {
             biased;
             inputs = wait_for_inputs => Ok(inputs),
@@ -163,7 +164,7 @@ impl Recovery<'_> {
     fn record_answer(&self, group: GroupId, result: Result<(), CallError>) {
         let mut answer_periods = self.answer_periods.lock();
         let now = Instant::now();
- answer_periods.entry(group).or_insert(now..now).end = now;
+        answer_periods.entry(group).or_insert(now..now).end = now;
         if let Err(error) = result {
             tracing::debug!(epoch = %self.shares.epoch, %group, %error, "cannot fetch shares");
             if error.is_retryable() {

@@ -147,7 +147,7 @@ paths:
                   - required: [state]
                     properties:
                       state:
-                        enum: [pending, acknowledged, refused]
+                        enum: [pending, secured, acknowledged, refused]
                         description: >-
                           Follows from the receipts alone, and is final once `inclusion` is set. A
                           `pending` submission can be `included`.

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use metering::ShardCost;
 use sodalis_mpc::{EvaluationParameters, merge_plaintext};
-use sodalis_sketch::{Sharing, 
-    Findings, Layout, LayoutParameters, Level, Parallelism, build_sketch, split_sketch,
+use sodalis_sketch::{
+    Findings, Layout, LayoutParameters, Level, Parallelism, Sharing, build_sketch, split_sketch,
 };
 use traffic::Traffic;
 

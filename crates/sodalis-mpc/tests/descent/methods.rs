@@ -6,8 +6,8 @@ use sodalis_mpc::{
     Channel, ChannelError, EvaluationParameters, InputEvent, MessageKind, MpcError, PartyIndex,
     evaluate_shard,
 };
-use sodalis_sketch::{Sharing, 
-    Attributes, Findings, InvalidShard, Kind, LayoutParameters, Measure, Report, Sketch,
+use sodalis_sketch::{
+    Attributes, Findings, InvalidShard, Kind, LayoutParameters, Measure, Report, Sharing, Sketch,
     split_sketch,
 };
 

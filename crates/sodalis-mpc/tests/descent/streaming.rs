@@ -15,7 +15,9 @@ use sodalis_mpc::{
     Channel, ChannelError, InputEvent, MessageKind, MpcError, PartyIndex, ShardInput,
     evaluate_shard,
 };
-use sodalis_sketch::{Sharing, Findings, Layout, LayoutParameters, Sketch, SplitShard, split_sketch};
+use sodalis_sketch::{
+    Findings, Layout, LayoutParameters, Sharing, Sketch, SplitShard, split_sketch,
+};
 
 use crate::support::{Consortium, draw_reports};
 

@@ -8,9 +8,9 @@ use sodalis_mpc::testing::{list_inputs, run_parties, schedule_events};
 use sodalis_mpc::{
     EvaluationParameters, InputEvent, Plaintext, evaluate_shard, merge_plaintext, merge_shard,
 };
-use sodalis_sketch::{Sharing, 
+use sodalis_sketch::{
     Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Parallelism, Port,
-    Prefix, Protocol, Report, Sketch, Vector, build_sketch, split_sketch,
+    Prefix, Protocol, Report, Sharing, Sketch, Vector, build_sketch, split_sketch,
 };
 
 pub struct Consortium {

@@ -11,7 +11,9 @@ use sodalis_mpc::testing::{MemoryChannel, connect_parties, list_inputs, schedule
 use sodalis_mpc::{
     Channel, ChannelError, InputEvent, MessageKind, MpcError, PartyIndex, evaluate_shard,
 };
-use sodalis_sketch::{Sharing, Findings, LayoutParameters, Report, Sketch, SplitShard, split_sketch};
+use sodalis_sketch::{
+    Findings, LayoutParameters, Report, Sharing, Sketch, SplitShard, split_sketch,
+};
 
 use crate::methods::{build_sparse_sketches, create_layout_parameters};
 use crate::support::{Consortium, draw_reports};

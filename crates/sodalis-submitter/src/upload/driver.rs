@@ -13,15 +13,16 @@ use sodalis_net::timeouts::{
     POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT, compute_load_allowance,
 };
 use sodalis_net::{CallError, Peer, RateLimiter};
+use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
-use sodalis_protocol::submission::{Receipt, SubmissionHeader, find_explicit_component};
+use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::Uploader;
 use super::state::{Action, GroupUpload};
+use super::{UploadProgress, Uploader};
 
 /// Keeps a faulty group that answers every poll at once from occupying this gateway.
 const MAX_POLLS_PER_SECOND: f64 = 10.0;
@@ -36,7 +37,7 @@ pub enum Input {
 
 enum CallResult {
     Shard(usize, Result<Name, CallError>),
-    Header(Result<SubmitResponse, CallError>),
+    Header(Box<Result<SubmitResponse, CallError>>),
 }
 
 pub struct UploadDriver {
@@ -47,11 +48,13 @@ pub struct UploadDriver {
     shards: BTreeMap<usize, Arc<SplitShard>>,
     header: Option<Arc<Signed<SubmissionHeader>>>,
     poll_limiter: RateLimiter,
-    /// Whether the group has reported that its `Accept` is committed.
-    is_accepted: bool,
+    /// Whether the group gets the shares. The spare does so only if the primaries need it.
+    sends_shares: bool,
+    /// The certificate that the polls carry.
+    certificate: Option<Arc<AcceptanceCertificate>>,
     failure_count: u32,
-    /// Whether a group that gets more than seeds has all shards. The three drivers share it.
-    delivery: watch::Sender<bool>,
+    /// Shared by the drivers of all groups.
+    progress: watch::Sender<UploadProgress>,
     header_time: Instant,
     is_header_held: bool,
 }
@@ -62,7 +65,8 @@ impl UploadDriver {
         group: GroupId,
         epoch: Epoch,
         layout: Arc<Layout>,
-        delivery: watch::Sender<bool>,
+        sends_shares: bool,
+        progress: watch::Sender<UploadProgress>,
     ) -> Self {
         let endpoints = uploader.consortium.list_endpoints(group, epoch);
         let backoff = uploader.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
@@ -75,9 +79,10 @@ impl UploadDriver {
             shards: BTreeMap::new(),
             header: None,
             poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, MAX_POLLS_PER_SECOND),
-            is_accepted: false,
+            sends_shares,
+            certificate: None,
             failure_count: 0,
-            delivery,
+            progress,
             header_time: Instant::now(),
             is_header_held: false,
         }
@@ -87,19 +92,40 @@ impl UploadDriver {
     /// refuses the header for good, or `inputs` ends without one and the shards are delivered.
     pub async fn run_upload(
         mut self,
+        inputs: mpsc::UnboundedReceiver<Input>,
+    ) -> Option<Signed<Receipt>> {
+        let receipt = self.run_calls(inputs).await;
+        if receipt.as_ref().is_some_and(|receipt| receipt.verdict == Verdict::Accepted) {
+            self.record_certification();
+        }
+        self.progress.send_modify(|it| it.finished_groups = it.finished_groups.with(self.group));
+        receipt
+    }
+
+    async fn run_calls(
+        &mut self,
         mut inputs: mpsc::UnboundedReceiver<Input>,
     ) -> Option<Signed<Receipt>> {
         let mut calls = FuturesUnordered::new();
-        let mut shard_calls = BTreeMap::<usize, AbortHandle>::new();
-        let mut new_inputs = Vec::new();
+        // By shard index. The poll has the key `None`.
+        let mut call_handles = BTreeMap::<Option<usize>, AbortHandle>::new();
+        let (mut new_inputs, mut has_more_inputs) = (Vec::new(), true);
+        let mut progress = self.progress.subscribe();
         loop {
+            self.follow_progress();
             while let Some(action) = self.state.poll_action() {
                 let (call, handle) = abortable(self.start_call(&action));
                 calls.push(call);
-                if let Action::SendShard { shard, .. } = action {
-                    shard_calls.insert(shard, handle).inspect(AbortHandle::abort);
-                }
+                let key = match action {
+                    Action::SendShard { shard, .. } => Some(shard),
+                    Action::SendHeader { .. } => None,
+                };
+                call_handles.insert(key, handle).inspect(AbortHandle::abort);
             }
+            if calls.is_empty() && !has_more_inputs {
+                return None;
+            }
+            let start_time = self.find_upload_start_time();
             tokio::select! {
                 biased;
                 Some(result) = calls.next() => match result {
@@ -110,9 +136,9 @@ impl UploadDriver {
                         self.record_seed_delay();
                     }
                     Ok(CallResult::Header(result)) => {
-                        let outcome = self.handle_response(result);
+                        let outcome = self.handle_response(*result);
                         self.report_delivery(
-                            outcome.is_some() || self.is_accepted || self.state.are_shards_delivered(),
+                            outcome.is_some() || self.has_acceptance() || self.state.are_shards_delivered(),
                         );
                         if let Some(receipt) = outcome {
                             return receipt;
@@ -120,9 +146,44 @@ impl UploadDriver {
                     }
                     Err(_aborted) => {}
                 },
-                1.. = inputs.recv_many(&mut new_inputs, usize::MAX) => self.handle_inputs(&mut new_inputs),
-                else => return None,
+                input_count = inputs.recv_many(&mut new_inputs, usize::MAX), if has_more_inputs => {
+                    has_more_inputs = input_count > 0;
+                    self.handle_inputs(&mut new_inputs);
+                }
+                Ok(()) = progress.changed() => {}
+                () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {}
             }
+        }
+    }
+
+    fn has_acceptance(&self) -> bool {
+        self.progress.borrow().acceptances.contains_key(&self.group)
+    }
+
+    fn record_certification(&self) {
+        if !self.progress.borrow().certified_groups.contains(&self.group) {
+            self.progress
+                .send_modify(|it| it.certified_groups = it.certified_groups.with(self.group));
+        }
+    }
+
+    /// Returns when this group, which is the spare, must get the shares.
+    fn find_upload_start_time(&self) -> Option<Instant> {
+        self.progress.borrow().find_spare_upload_time().filter(|_| !self.sends_shares)
+    }
+
+    /// Sends a new certificate, and the shares once the spare needs them.
+    fn follow_progress(&mut self) {
+        if self.find_upload_start_time().is_some_and(|time| time <= Instant::now()) {
+            self.sends_shares = true;
+            self.state.handle_built_shards(&Vec::from_iter(self.shards.keys().copied()));
+            self.state.restart_poll();
+        }
+        if self.certificate.is_none()
+            && let Some(certificate) = &self.progress.borrow().certificate
+        {
+            self.certificate = Some(certificate.clone());
+            self.state.restart_poll();
         }
     }
 
@@ -138,28 +199,33 @@ impl UploadDriver {
                 Input::Header(header) => new_header = Some(header),
             }
         }
-        self.state.handle_built_shards(&built_shards);
+        if self.sends_shares {
+            self.state.handle_built_shards(&built_shards);
+        }
         if let Some(header) = new_header {
             let members = &self.uploader.consortium.get_configuration(self.epoch).members;
             self.state.handle_header(members.range(..header.member.clone()).count());
             (self.header, self.header_time) = (Some(header), Instant::now());
             self.is_header_held = self.find_seeds_only() == Some(true)
-                && !*self.delivery.borrow()
+                && !self.progress.borrow().has_explicit_delivery
                 && self.uploader.was_slow.swap(true, Ordering::Relaxed)
                 && self.uploader.were_seeds_slow.load(Ordering::Relaxed);
         }
     }
 
-    /// Returns whether this group has no part of the explicit component. It is unknown until the header.
+    /// Returns whether this group has no part of the explicit component. It is unknown until the header,
+    /// and while the group gets no shares.
     fn find_seeds_only(&self) -> Option<bool> {
-        let member = &self.header.as_ref()?.member;
-        let component = find_explicit_component(&self.uploader.consortium, self.epoch, member)?;
-        Some(GroupId::ALL[component].get_next() == self.group)
+        self.header.as_ref().filter(|_| self.sends_shares)?;
+        Some(self.shards.values().all(|shard| shard.has_only_seeds(self.group.get_index())))
     }
 
     fn report_delivery(&self, is_delivered: bool) {
-        if is_delivered && !*self.delivery.borrow() && self.find_seeds_only() == Some(false) {
-            self.delivery.send_replace(true);
+        if is_delivered
+            && !self.progress.borrow().has_explicit_delivery
+            && self.find_seeds_only() == Some(false)
+        {
+            self.progress.send_modify(|progress| progress.has_explicit_delivery = true);
             let is_slow = self.header_time.elapsed() > self.get_seal_deadline() / 2;
             self.uploader.was_slow.store(is_slow, Ordering::Relaxed);
         }
@@ -184,10 +250,11 @@ impl UploadDriver {
         let deadline = self.header_time + self.get_seal_deadline();
         // Without a roster, the shards wait for the poll.
         let is_held = self.is_header_held && self.state.get_roster().generation > 0;
-        let mut delivery = self.delivery.subscribe();
+        let mut progress = self.progress.subscribe();
         async move {
             if is_held {
-                let _ = timeout_at(deadline, delivery.wait_for(|is_done| *is_done)).await;
+                let _ =
+                    timeout_at(deadline, progress.wait_for(|it| it.has_explicit_delivery)).await;
             }
         }
     }
@@ -203,7 +270,7 @@ impl UploadDriver {
         let wait_duration = MIN_POLL_DURATION
             .max(POLL_DURATION_PER_MEMBER * member_count as u32)
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
-        let allowance = compute_load_allowance(member_count) * u32::from(self.is_accepted);
+        let allowance = compute_load_allowance(member_count) * u32::from(self.has_acceptance());
         (wait_duration, wait_duration + response_timeout + allowance)
     }
 
@@ -219,11 +286,11 @@ impl UploadDriver {
                     epoch: self.epoch,
                     configuration_hash: self.uploader.consortium.get_configuration_hash(self.epoch),
                     shard,
-                    descriptor: self.shards[&shard].descriptor,
+                    descriptor: self.shards[&shard].descriptor.clone(),
                     // A node forwards a shard that was routed by an older roster.
                     roster_generation: if is_relayed { 0 } else { roster_generation },
                 };
-                let blobs = self.shards[&shard].select_shares(self.group.get_index()).into();
+                let blobs = self.shards[&shard].select_shares(self.group.get_index());
                 async move {
                     let call = client.call_with_attachments(&peer, &request, blobs, UPLOAD_TIMEOUT);
                     CallResult::Shard(shard, call.await.map(|(holder, _)| holder))
@@ -236,11 +303,18 @@ impl UploadDriver {
                 // Shards may be waiting for this poll's success.
                 let is_urgent = self.state.is_group_unavailable();
                 let wait_millis = if is_urgent { 0 } else { wait_duration.as_millis() as u64 };
-                let request = Submit { header, roster_generation, wait_millis };
+                let request = Submit {
+                    header,
+                    certificate: self.certificate.clone(),
+                    has_shares: self.sends_shares,
+                    has_acceptance: self.has_acceptance(),
+                    roster_generation,
+                    wait_millis,
+                };
                 let other_delivery = self.wait_for_other_delivery();
                 async move {
                     other_delivery.await;
-                    CallResult::Header(client.call_rpc(&peer, &request, timeout).await)
+                    CallResult::Header(client.call_rpc(&peer, &request, timeout).await.into())
                 }
                 .boxed()
             }
@@ -256,8 +330,14 @@ impl UploadDriver {
         match result.and_then(|response| self.check_response(response)) {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
-            Ok(SubmitResponse::Pending { missing_shards, roster, is_accepted }) => {
-                self.is_accepted |= is_accepted;
+            Ok(SubmitResponse::Pending { missing_shards, roster, acceptance, is_certified }) => {
+                if let Some(acceptance) = acceptance {
+                    let consortium = &self.uploader.consortium;
+                    self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
+                }
+                if is_certified {
+                    self.record_certification();
+                }
                 let now = Instant::now();
                 let delay = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now) - now;
                 roster.into_iter().for_each(|new| self.uploader.set_roster(self.group, new));
@@ -268,7 +348,11 @@ impl UploadDriver {
             }
             Err(error) => {
                 self.log_failure(&error);
-                (!self.state.handle_header_error(&error)).then_some(None)
+                let is_retried = self.state.handle_header_error(&error);
+                if self.sends_shares && self.state.is_group_unreachable() {
+                    self.progress.send_modify(|it| it.schedule_spare_upload(Instant::now()));
+                }
+                (!is_retried).then_some(None)
             }
         }
     }
@@ -294,6 +378,20 @@ impl UploadDriver {
                 if !roster.is_well_formed() =>
             {
                 return Err(CallError::from_misbehavior("the roster is malformed"));
+            }
+            (SubmitResponse::Pending { acceptance: Some(acceptance), .. }, Some(header)) => {
+                let expected = Acceptance {
+                    epoch: self.epoch,
+                    group: self.group,
+                    member: header.member.clone(),
+                    submission_id: header.compute_digest(consortium),
+                    gap: header.gap,
+                };
+                if acceptance.statement != expected {
+                    let cause = "the acceptance is for another submission or group";
+                    return Err(CallError::from_misbehavior(cause));
+                }
+                acceptance.verify_signature(consortium).map_err(CallError::from_misbehavior)?;
             }
             _ => {}
         }

@@ -1,8 +1,12 @@
-//! Delivers a submission to the three groups, shard by shard, and collects their receipts.
+//! Delivers a submission to the groups, shard by shard, and collects their receipts.
 //!
-//! The groups are independent: one slow group delays neither the gateway nor another group.
+//! The three primaries get the shares, and each returns a signed acceptance. A fourth group, the
+//! spare, gets the shares only if a primary is unreachable or its acceptance is late. Every group
+//! gets the certificate of the acceptances. One slow group delays neither the gateway nor the
+//! transfer to another group.
 
 mod driver;
+mod progress;
 mod state;
 
 use std::sync::Arc;
@@ -16,25 +20,27 @@ use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::member_api::{Submit, UploadShard};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{Receipt, SubmissionHeader};
-use sodalis_protocol::{Consortium, Epoch, GroupId, Party, PerGroup, Signed};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party, PerGroup, Signed, Triple};
 use sodalis_sketch::SplitShard;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use crate::{Submission, SubmissionRecord};
 use driver::{Input, UploadDriver};
+pub use progress::UploadProgress;
 
-/// Returns the three groups' endpoints in every version that is not cancelled.
+/// Returns the groups' endpoints in every version that is not cancelled.
 pub fn list_configured_peers(consortium: &Consortium) -> Vec<Peer> {
     list_current_peers(consortium, consortium.get_genesis().next_epoch)
 }
 
-/// Returns the three groups' endpoints in `epoch` and later.
+/// Returns the groups' endpoints in `epoch` and later.
 pub fn list_current_peers(consortium: &Consortium, epoch: Epoch) -> Vec<Peer> {
     let list_peers = |group| {
         let endpoints = consortium.list_endpoints(group, epoch).into_iter();
         endpoints.map(move |address| Peer { party: Party::Group(group), address })
     };
-    GroupId::ALL.into_iter().flat_map(list_peers).collect()
+    consortium.get_groups().into_iter().flat_map(list_peers).collect()
 }
 
 #[derive(Clone)]
@@ -44,6 +50,8 @@ pub struct Uploader {
     pub consortium: Arc<Consortium>,
     /// The roster that each group reported last. Without one, shards wait for the header's poll.
     rosters: Arc<Mutex<PerGroup<Arc<Roster>>>>,
+    spare: Arc<Mutex<Option<GroupId>>>,
+    unreachable_groups: Arc<Mutex<GroupSet>>,
     /// Whether no group that gets more than seeds had the last submission's shards in good time.
     was_slow: Arc<AtomicBool>,
     /// Whether the other group had to wait for its seeds.
@@ -83,6 +91,8 @@ impl Uploader {
             client,
             consortium,
             rosters: Arc::default(),
+            spare: Arc::default(),
+            unreachable_groups: Arc::default(),
             was_slow: Arc::default(),
             were_seeds_slow: Arc::default(),
         }
@@ -98,36 +108,108 @@ impl Uploader {
         self.rosters.lock()[group] = roster;
     }
 
+    /// Sets the spare of later uploads. With `None`, the groups `a`, `b` and `c` are the primaries.
+    pub fn set_spare(&self, spare: Option<GroupId>) {
+        *self.spare.lock() = spare;
+    }
+
+    /// While a primary is unreachable, later uploads also go to the spare from their first shard on.
+    pub fn set_reachable(&self, group: GroupId, is_reachable: bool) {
+        let mut groups = self.unreachable_groups.lock();
+        *groups = if is_reachable { groups.without(group) } else { groups.with(group) };
+    }
+
+    /// Returns the groups that get the shares of an upload for `epoch` that starts now.
+    pub fn get_primaries(&self, epoch: Epoch) -> Triple {
+        let spare = *self.spare.lock();
+        let mut triples = self.get_groups(epoch).list_triples();
+        triples.find(|triple| Some(triple.get_excluded()) == spare).unwrap_or(Triple::ABC)
+    }
+
+    fn get_groups(&self, epoch: Epoch) -> GroupSet {
+        self.consortium.get_configuration(epoch).get_groups()
+    }
+
     /// Starts an upload for `epoch`. Polling the stream drives it, and the stream ends when all
     /// groups have answered. The caller sets the timeout.
     pub fn start_upload(
         &self,
         epoch: Epoch,
     ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
-        self.start_upload_to_groups(epoch, &GroupId::ALL)
+        self.start_drivers(epoch, &self.get_groups(epoch), &watch::Sender::default())
     }
 
-    /// Like [`Self::start_upload`], to `groups` only.
+    /// Like [`Self::start_upload`], to `groups` only. The others count as unreachable.
     pub fn start_upload_to_groups(
         &self,
         epoch: Epoch,
         groups: &[GroupId],
     ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
+        self.start_drivers(epoch, groups, &watch::Sender::default())
+    }
+
+    fn start_drivers(
+        &self,
+        epoch: Epoch,
+        groups: &[GroupId],
+        progress: &watch::Sender<UploadProgress>,
+    ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
         let layout = Arc::new(self.consortium.get_configuration(epoch).create_layout(epoch));
-        let delivery = watch::Sender::new(groups.len() < GroupId::ALL.len());
+        let (primaries, unreachable) = (self.get_primaries(epoch), *self.unreachable_groups.lock());
+        if primaries.get_groups().iter().any(|it| unreachable.contains(it) || !groups.contains(it))
+        {
+            progress.send_modify(|progress| progress.schedule_spare_upload(Instant::now()));
+        }
         let start_driver = |&group| {
             let (sender, inputs) = mpsc::unbounded_channel();
-            let driver =
-                UploadDriver::new(self.clone(), group, epoch, layout.clone(), delivery.clone());
+            let (uploader, is_primary) = (self.clone(), primaries.contains(group));
+            let driver = UploadDriver::new(
+                uploader,
+                group,
+                epoch,
+                layout.clone(),
+                is_primary,
+                progress.clone(),
+            );
             (sender, driver.run_upload(inputs))
         };
         let (senders, uploads): (_, FuturesUnordered<_>) = groups.iter().map(start_driver).unzip();
         (UploadSender(senders), uploads.filter_map(std::future::ready))
     }
 
-    /// Uploads until all three groups have answered. The caller sets the timeout.
+    /// Uploads until every group has committed the certificate, or has given its final answer.
+    ///
+    /// A caller that advances a logical clock waits for this, because receipts follow the seal. The
+    /// caller sets the timeout.
+    pub async fn upload_until_certified(&self, submission: &Submission) -> UploadProgress {
+        let groups = self.get_groups(submission.header.epoch);
+        self.upload_to_groups_until_certified(submission, &groups).await
+    }
+
+    /// Like [`Self::upload_until_certified`], to `groups` only. If they are too few for a
+    /// certificate, it waits for their acceptances.
+    pub async fn upload_to_groups_until_certified(
+        &self,
+        submission: &Submission,
+        groups: &[GroupId],
+    ) -> UploadProgress {
+        let epoch = submission.header.epoch;
+        let (progress, mut changes) = watch::channel(UploadProgress::default());
+        let (sender, receipts) = self.start_drivers(epoch, groups, &progress);
+        sender.send_submission(submission);
+        let quorum = self.consortium.get_configuration(epoch).get_quorums().acceptance;
+        let groups = groups.iter().copied().collect();
+        tokio::select! {
+            biased;
+            _ = changes.wait_for(|progress| progress.is_settled(groups, quorum)) => {}
+            _ = receipts.count() => {}
+        }
+        progress.borrow().clone()
+    }
+
+    /// Uploads until all groups have answered. The caller sets the timeout.
     pub async fn upload_submission(&self, submission: &Submission) -> SubmissionRecord {
-        self.upload_to_groups(submission, &GroupId::ALL).await
+        self.upload_to_groups(submission, &self.get_groups(submission.header.epoch)).await
     }
 
     /// Like [`Self::upload_submission`], to `groups` only.

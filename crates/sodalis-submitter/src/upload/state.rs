@@ -31,6 +31,9 @@ const MAX_UNREQUESTED_TRANSMISSION_COUNT: u32 = BURST_TRANSMISSION_COUNT - 1;
 /// answer may concern only its node.
 const MIN_UNAVAILABLE_POLL_COUNT: u32 = 2;
 
+/// A group counts as unreachable once this many polls in a row have failed, each at another node.
+const MIN_FAILED_POLL_COUNT: u32 = 3;
+
 /// The header moves to another node after this many polls. A node that cannot apply its group's log
 /// keeps answering, but never with a newer roster or a receipt.
 const MAX_POLLS_PER_NODE: u64 = 5;
@@ -110,6 +113,8 @@ pub struct GroupUpload {
     poll_index: u64,
     /// The polls that ended with [`CallError::Unavailable`] since the last that succeeded.
     unavailable_poll_count: u32,
+    /// The polls that ended with any error since the last that succeeded.
+    failed_poll_count: u32,
     /// The node that gets the header, once there is one.
     header_address: Option<String>,
     tried_addresses: BTreeSet<String>,
@@ -151,6 +156,7 @@ impl GroupUpload {
             has_relayed: false,
             poll_index: 0,
             unavailable_poll_count: 0,
+            failed_poll_count: 0,
             header_address: None,
             tried_addresses: BTreeSet::new(),
             response_timeout: MIN_POLL_RESPONSE_TIMEOUT,
@@ -170,6 +176,10 @@ impl GroupUpload {
     /// While this holds, a shard that the group cannot take waits for the next successful poll.
     pub fn is_group_unavailable(&self) -> bool {
         self.unavailable_poll_count >= MIN_UNAVAILABLE_POLL_COUNT
+    }
+
+    pub fn is_group_unreachable(&self) -> bool {
+        self.failed_poll_count >= MIN_FAILED_POLL_COUNT
     }
 
     /// Follows a newer roster, and redirects the shards that it moves.
@@ -245,6 +255,13 @@ impl GroupUpload {
         self.send_header(Duration::ZERO);
     }
 
+    /// Replaces the poll in flight, if there is one, because its request is outdated.
+    pub fn restart_poll(&mut self) {
+        if self.header_address.is_some() {
+            self.send_header(Duration::ZERO);
+        }
+    }
+
     /// Handles a poll's response that is not final. `delay` precedes the next poll.
     pub fn handle_progress(
         &mut self,
@@ -253,7 +270,7 @@ impl GroupUpload {
         delay: Duration,
     ) {
         roster.into_iter().for_each(|roster| self.handle_roster(roster));
-        self.unavailable_poll_count = 0;
+        (self.unavailable_poll_count, self.failed_poll_count) = (0, 0);
         for shard in 0..self.shards.len() {
             if self.shards[shard].state == ShardState::Unsent {
                 self.route_shard(shard, Duration::ZERO);
@@ -311,6 +328,7 @@ impl GroupUpload {
         if error.get_class() == ErrorClass::Refused {
             return false;
         }
+        self.failed_poll_count += 1;
         self.unavailable_poll_count += u32::from(matches!(error, CallError::Unavailable(_)));
         self.tried_addresses.extend(self.header_address.take());
         let mut delay = self.backoff.draw_delay();

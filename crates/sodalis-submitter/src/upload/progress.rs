@@ -1,0 +1,73 @@
+//! What the uploads of one submission to the different groups have achieved together. No I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sodalis_net::timeouts::SPARE_UPLOAD_DELAY;
+use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
+use sodalis_protocol::{Consortium, GroupId, GroupSet, Signed};
+use tokio::time::Instant;
+
+#[derive(Clone, Debug, Default)]
+pub struct UploadProgress {
+    /// Verified.
+    pub acceptances: BTreeMap<GroupId, Signed<Acceptance>>,
+    pub certificate: Option<Arc<AcceptanceCertificate>>,
+    /// The groups that have committed the certificate, or have signed that the submission counts.
+    pub certified_groups: GroupSet,
+    /// The groups whose upload has ended.
+    pub(super) finished_groups: GroupSet,
+    /// Whether a group that gets more than seeds has all shards.
+    pub(super) has_explicit_delivery: bool,
+    /// When the spare gets the shares, unless there is a certificate by then.
+    spare_upload_time: Option<Instant>,
+}
+
+impl UploadProgress {
+    /// Adds a verified `acceptance`. Once just one more is needed, the primaries have
+    /// [`SPARE_UPLOAD_DELAY`] to supply it, so that no single primary can exclude the member.
+    pub(super) fn add_acceptance(
+        &mut self,
+        acceptance: Signed<Acceptance>,
+        consortium: &Consortium,
+    ) {
+        let quorum = consortium.get_configuration(acceptance.epoch).get_quorums().acceptance;
+        self.acceptances.insert(acceptance.group, acceptance);
+        if self.acceptances.len() + 1 == quorum {
+            self.schedule_spare_upload(Instant::now() + SPARE_UPLOAD_DELAY);
+        }
+        if self.certificate.is_none() {
+            self.certificate =
+                AcceptanceCertificate::from_acceptances(self.acceptances.values(), consortium)
+                    .map(Arc::new);
+        }
+    }
+
+    /// An earlier time stands.
+    pub(super) fn schedule_spare_upload(&mut self, time: Instant) {
+        self.spare_upload_time = Some(self.spare_upload_time.map_or(time, |known| known.min(time)));
+    }
+
+    pub(super) fn find_spare_upload_time(&self) -> Option<Instant> {
+        self.spare_upload_time.filter(|_| self.certificate.is_none())
+    }
+
+    /// Returns whether `group` has accepted the submission, or has confirmed its certificate.
+    pub fn has_confirmation(&self, group: GroupId) -> bool {
+        self.acceptances.contains_key(&group) || self.certified_groups.contains(&group)
+    }
+
+    /// Returns whether an upload to `groups` can achieve nothing more before the manifest is decided.
+    /// A certificate needs `quorum` acceptances.
+    pub(super) fn is_settled(&self, groups: GroupSet, quorum: usize) -> bool {
+        let is_finished = |group: &GroupId| self.finished_groups.contains(group);
+        let has_accepted = |group: &GroupId| self.acceptances.contains_key(group);
+        let can_be_certified =
+            groups.iter().filter(|it| has_accepted(it) || !is_finished(it)).count() >= quorum;
+        groups.iter().all(|group| {
+            is_finished(group)
+                || self.certified_groups.contains(group)
+                || has_accepted(group) && !can_be_certified
+        })
+    }
+}
