@@ -591,6 +591,7 @@ components:
         epoch: { type: integer }
         member: { type: string }
         submission_id: { type: string }
+        group_count: { type: integer, default: 3, description: Absent in a consortium of three groups. }
         receipts:
           type: object
           description: By group.

@@ -5,7 +5,9 @@ use futures::executor::block_on;
 use futures::future::try_join_all;
 use sodalis_mpc::testing::connect_parties;
 use sodalis_mpc::{InputEvent, MpcError, PartyIndex, evaluate_shard};
-use sodalis_sketch::{Attributes, Findings, LayoutParameters, Report, ShardInput, ShareError};
+use sodalis_sketch::{
+    Attributes, Findings, LayoutParameters, Report, ShardInput, ShareError, Sharing, split_sketch,
+};
 
 use crate::oracle::compute_findings;
 use crate::support::{Consortium, draw_reports};
@@ -32,6 +34,27 @@ fn secure_merge_equals_oracle() {
         let reports = draw_reports(member_count, seed);
         let findings = consortium.merge_both_ways(&consortium.build_sketches(&reports));
         assert_eq!(findings, compute_findings(&reports, min_reporters), "seed={seed}");
+    }
+}
+
+/// The first member's first shard is invalid, which every triple must find too.
+#[test]
+fn every_triple_of_four_groups_computes_the_plaintext_merge() {
+    for (seed, (member_count, min_reporters)) in (0..).zip([(7, 3), (40, 3), (200, 3), (65, 11)]) {
+        let consortium = Consortium::with_spare_rows(min_reporters, seed);
+        let mut sketches = consortium.build_sketches(&draw_reports(member_count, seed));
+        sketches[0].get_shard_mut(0).fill(0xff);
+        let expected = consortium.merge_plaintext(&sketches);
+        assert!(!expected.sources.is_empty() && expected.invalid_shards.len() == 1);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(4, member % 4), &[0; 32]);
+        let shares = Vec::from_iter(sketches.iter().enumerate().map(split));
+        for triple in [[0, 1, 2], [0, 1, 3], [0, 2, 3], [1, 2, 3]] {
+            assert_eq!(
+                consortium.merge_shares(&shares, triple),
+                expected,
+                "seed={seed} {triple:?}"
+            );
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use futures::executor::block_on;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use sodalis_mpc::testing::{list_inputs, run_parties, schedule_events};
+use sodalis_mpc::testing::{list_triple_inputs, run_parties, schedule_events};
 use sodalis_mpc::{
     EvaluationParameters, InputEvent, Plaintext, evaluate_shard, merge_plaintext, merge_shard,
 };
@@ -64,28 +64,34 @@ impl Consortium {
     pub fn merge_both_ways(&self, sketches: &[Sketch]) -> Findings {
         let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares: Vec<_> = sketches.iter().enumerate().map(split).collect();
+        let expected = self.merge_plaintext(sketches);
+        assert_eq!(self.merge_shares(&shares, [0, 1, 2]), expected);
+        expected
+    }
+
+    /// Returns the findings on which the groups with `group_indices` agree. `shares` is indexed by
+    /// member, then by shard.
+    pub fn merge_shares(&self, shares: &[Vec<SplitShard>], group_indices: [usize; 3]) -> Findings {
         let mut party_findings = [Vec::new(), Vec::new(), Vec::new()];
         for shard in 0..self.layout.get_shard_count() {
             let outcomes = run_parties(async |party, channel| {
-                let inputs = list_inputs(&shares, shard, party);
+                let inputs = list_triple_inputs(shares, shard, group_indices, party);
                 let batches = inputs.chunks(inputs.len().div_ceil(2 + shard));
                 let mut steps: Vec<Vec<_>> = batches
                     .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                     .collect();
                 steps.push(vec![InputEvent::Manifest { manifest_hash: [2; 32], inputs }]);
                 let (parameters, events) =
-                    (self.create_parameters(sketches.len()), schedule_events(steps));
+                    (self.create_parameters(shares.len()), schedule_events(steps));
                 evaluate_shard(channel, party, &self.layout, shard, &parameters, events).await
             });
             for (findings, outcome) in party_findings.iter_mut().zip(outcomes) {
                 findings.push(outcome.unwrap());
             }
         }
-        let expected = self.merge_plaintext(sketches);
-        for findings in party_findings {
-            assert_eq!(Findings::merge_shards(findings), expected);
-        }
-        expected
+        let [first, second, third] = party_findings.map(Findings::merge_shards);
+        assert_eq!([&second, &third], [&first; 2]);
+        first
     }
 }
 
