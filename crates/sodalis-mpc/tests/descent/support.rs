@@ -10,7 +10,7 @@ use sodalis_mpc::{
 };
 use sodalis_sketch::{
     Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Parallelism, Port,
-    Prefix, Protocol, Report, Sharing, Sketch, Vector, build_sketch, split_sketch,
+    Prefix, Protocol, Report, Sharing, Sketch, SplitShard, Vector, build_sketch, split_sketch,
 };
 
 pub struct Consortium {
