@@ -96,6 +96,20 @@ pub struct Submit {
     pub wait_millis: u64,
 }
 
+impl Submit {
+    /// Returns the first poll of an upload with shares, which the node answers at once.
+    pub fn new(header: Arc<Signed<SubmissionHeader>>) -> Self {
+        Self {
+            header,
+            certificate: None,
+            has_shares: true,
+            has_acceptance: false,
+            roster_generation: 0,
+            wait_millis: 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SubmitResponse {
     Receipt(Signed<Receipt>),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rayon::prelude::*;
-use sodalis_protocol::submission::compute_explicit_component;
+use sodalis_protocol::submission::choose_seed_group;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, GroupSet, Triple};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
@@ -30,8 +30,7 @@ fn member_that_is_never_counted_is_not_awaited() {
     (0..3).into_par_iter().for_each(|index| {
         check_cluster(async |cluster| {
             let (gateway, epoch) = (&cluster.gateways[index], cluster.get_current_epoch());
-            let seed_group =
-                Triple::ABC.get_peers(GroupSet::THREE[compute_explicit_component(index)])[0];
+            let seed_group = choose_seed_group(index, Triple::ABC);
             let stall_groups = |groups: &[GroupId]| {
                 let nodes = groups.iter().flat_map(|&group| &cluster.nodes[group]);
                 let addresses = nodes.map(|node| node.address.clone()).collect();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_aggregator::peer_api::{CheckShards, DeliverMessages, PublishEntries, ReportFindings};
+use sodalis_aggregator::peer_api::{
+    CheckShards, DeliverMessages, PublishEntries, ReportFindings, SessionId,
+};
 use sodalis_ledger::{GetEntries, StoreBody};
 use sodalis_mpc::MessageKind;
 use sodalis_net::CallError;
@@ -91,8 +93,11 @@ fn channel_failure_redoes_only_its_shard() {
         let (recorded, mut has_failed) = (attempts.clone(), false);
         cluster.set_interceptor(move |_, method, request| {
             if method == DeliverMessages::METHOD {
-                let DeliverMessages { shard_id, attempt_id, sequence_number } =
-                    decode_value(&request.body).unwrap();
+                let DeliverMessages {
+                    session_id: SessionId { shard_id, .. },
+                    attempt_id,
+                    sequence_number,
+                } = decode_value(&request.body).unwrap();
                 recorded.lock().entry(shard_id.shard).or_default().insert(attempt_id);
                 if shard_id.shard == 1
                     && sequence_number >= 20
@@ -163,7 +168,8 @@ fn withheld_epoch_has_early_gates_but_no_report_or_opening() {
         let recorded = kinds.clone();
         cluster.set_interceptor(move |_, method, request| {
             if method == DeliverMessages::METHOD
-                && decode_value::<DeliverMessages>(&request.body).unwrap().shard_id.epoch == EPOCH
+                && decode_value::<DeliverMessages>(&request.body).unwrap().session_id.shard_id.epoch
+                    == EPOCH
             {
                 let payloads = request.attachments.iter();
                 recorded.lock().extend(payloads.flat_map(|it| MessageKind::parse_header(it)));

@@ -26,10 +26,14 @@ async fn upload_blobs(
     blobs: &[Bytes],
 ) -> Result<String, CallError> {
     let SubmissionHeader { epoch, configuration_hash, .. } = *submission.header;
-    let descriptor = submission.descriptors[0];
+    let descriptor = submission.descriptors[0].clone();
     let request =
         UploadShard { epoch, configuration_hash, shard: 0, descriptor, roster_generation: 0 };
     Ok(cluster.call_machine(caller, node, &request, blobs.to_vec()).await?.0.to_string())
+}
+
+fn create_long_poll(header: &Signed<SubmissionHeader>) -> Submit {
+    Submit { roster_generation: u64::MAX, wait_millis: 1100, ..Submit::new(header.clone().into()) }
 }
 
 async fn submit_header(
@@ -37,8 +41,7 @@ async fn submit_header(
     caller: &str,
     header: &Signed<SubmissionHeader>,
 ) -> Result<SubmitResponse, CallError> {
-    let request =
-        Submit { header: header.clone().into(), roster_generation: u64::MAX, wait_millis: 1100 };
+    let request = create_long_poll(header);
     Ok(cluster.call_machine(caller, "a1", &request, Vec::new()).await?.0)
 }
 
@@ -137,11 +140,12 @@ fn long_poll_ends_at_the_accept_once() {
         let start_time = Instant::now();
         let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
         assert!(
-            matches!(response, SubmitResponse::Pending { is_accepted: true, .. }),
+            matches!(response, SubmitResponse::Pending { acceptance: Some(_), .. }),
             "{response:?}"
         );
         assert!(start_time.elapsed() < Duration::from_millis(200), "{:?}", start_time.elapsed());
-        let response = submit_header(&cluster, "m01", &submission.header).await.unwrap();
+        let request = Submit { has_acceptance: true, ..create_long_poll(&submission.header) };
+        let (response, _) = cluster.call_machine("m01", "a1", &request, Vec::new()).await.unwrap();
         assert!(matches!(response, SubmitResponse::Receipt(_)), "{response:?}");
     });
 }

@@ -286,7 +286,7 @@ impl Fixture {
         router.add_route_with_attachments(
             &node,
             async |(fixture, machine, group), caller, request: UploadShard, blobs| {
-                let UploadShard { epoch, shard, descriptor, .. } = request;
+                let UploadShard { epoch, shard, ref descriptor, .. } = request;
                 let context = compute_share_context(&fixture.keys.consortium, epoch, &caller.name);
                 let id = Digest(descriptor.compute_id(&context, shard));
                 let offset_millis = fixture.get_offset_millis(epoch);
@@ -362,7 +362,8 @@ impl Fixture {
             return Ok(SubmitResponse::Pending {
                 missing_shards: [].into(),
                 roster,
-                is_accepted: false,
+                acceptance: None,
+                is_certified: false,
             });
         }
         let (consortium, node) = (&self.keys.consortium, machine.identity.name.clone());
@@ -385,7 +386,7 @@ impl Fixture {
             submission_id,
             gap: header.gap,
             components: shards.iter().flat_map(|shard| shard.blobs.clone()).collect(),
-            descriptors: shards.iter().map(|shard| shard.request.descriptor).collect(),
+            descriptors: shards.iter().map(|shard| shard.request.descriptor.clone()).collect(),
         });
         let behavior = self.find_behavior(machine, group);
         let (verdict, signer) = match behavior.unwrap_or(Behavior::Answer(Verdict::Accepted)) {
@@ -399,7 +400,12 @@ impl Fixture {
             Behavior::Redirect => {
                 let roster = Some(self.create_false_roster(group, roster_generation + 1).into());
                 let missing_shards = (0..shards.len()).collect();
-                return Ok(SubmitResponse::Pending { missing_shards, roster, is_accepted: false });
+                return Ok(SubmitResponse::Pending {
+                    missing_shards,
+                    roster,
+                    acceptance: None,
+                    is_certified: false,
+                });
             }
             Behavior::Stall | Behavior::HoldShards => std::future::pending().await,
         };

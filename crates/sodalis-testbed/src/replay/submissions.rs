@@ -11,7 +11,7 @@ use sodalis_detect::{Detector, EpochReport};
 use sodalis_protocol::member_api::AdvanceClock;
 use sodalis_protocol::{Epoch, Party};
 use sodalis_sketch::build_sketch;
-use sodalis_submitter::{Submission, SubmissionState, list_configured_peers};
+use sodalis_submitter::{Submission, list_configured_peers};
 use tokio::sync::mpsc;
 
 use super::Replay;
@@ -67,7 +67,7 @@ impl Replay {
     }
 
     /// Uploads each epoch while the clock is at its start, and closes it once every submission is
-    /// acknowledged, so that no member can be late. The epochs of a gap close without submissions.
+    /// certified, so that no member can be late. The epochs of a gap close without submissions.
     pub(super) async fn upload_submissions(
         &self,
         mut receiver: mpsc::Receiver<EpochSubmissions>,
@@ -81,16 +81,18 @@ impl Replay {
             if epoch >= genesis_epoch + MAX_OPEN_EPOCH_COUNT {
                 self.ledger.wait_for_epoch(Epoch(epoch.0 - MAX_OPEN_EPOCH_COUNT)).await;
             }
-            let uploads = submissions.iter().zip(&self.submitters).map(async |(submission, member)| {
-                let Some(submission) = submission else { return Ok(()) };
-                let state = member.uploader.upload_submission(submission).await.get_state();
-                ensure!(
-                    state == SubmissionState::Acknowledged,
-                    "the submission of {} for epoch {epoch} is {state:?}, expected Acknowledged",
-                    member.name
-                );
-                Ok(())
-            });
+            let uploads =
+                submissions.iter().zip(&self.submitters).map(async |(submission, member)| {
+                    let Some(submission) = submission else { return Ok(()) };
+                    let groups =
+                        member.uploader.upload_until_certified(submission).await.certified_groups;
+                    ensure!(
+                        groups == self.consortium.get_groups(),
+                        "only the groups {groups:?} have the certificate of {} for epoch {epoch}",
+                        member.name
+                    );
+                    Ok(())
+                });
             try_join_all(uploads).await?;
             open_epoch = epoch + 1;
             self.open_epoch(open_epoch).await;

@@ -149,6 +149,7 @@ mod tests {
 
     fn create_record(epoch: u64, inclusion: Option<Inclusion>) -> SubmissionRecord {
         SubmissionRecord {
+            group_count: 3,
             epoch: Epoch(epoch),
             member: "m01".parse().unwrap(),
             submission_id: Digest::default(),

@@ -169,6 +169,7 @@ fn write_gateway_fixture(directory: &Path) {
     let alarm = Alarm {
         violation: Violation::ForeignSubmission,
         submission: SubmissionRecord {
+            group_count: 3,
             losses: Default::default(),
             epoch: FIRST_EPOCH,
             member: TestConsortium::get_member_name(0),

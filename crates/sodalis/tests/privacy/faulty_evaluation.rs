@@ -55,7 +55,9 @@ impl Scenario {
             .map(|(submission, shares)| {
                 let (consortium, header) = (&self.stepped.cluster.consortium, &submission.header);
                 let context = compute_share_context(consortium, epoch, &header.member);
-                submission.descriptors[IPV4_SHARD].create_input(&context, IPV4_SHARD, shares)
+                submission.descriptors[IPV4_SHARD]
+                    .create_shares(&context, IPV4_SHARD, GroupId::C.get_index(), shares.into())
+                    .fold_components([0, 1, 2])
             })
             .collect();
         let (consortium, shard_id) =

@@ -44,7 +44,7 @@ fn upload_shard(
         epoch: submission.header.epoch,
         configuration_hash: submission.header.configuration_hash,
         shard,
-        descriptor: submission.descriptors[shard],
+        descriptor: submission.descriptors[shard].clone(),
         roster_generation: 0,
     };
     stepped.retry_call(|| client.call_with_attachments(peer, &request, blobs.clone(), TIMEOUT))?;
@@ -59,14 +59,14 @@ fn send_submission(
 ) -> Result<(), CallError> {
     let client = &stepped.get_extra_member().uploader.client;
     let header = submission.header.clone().into();
-    let request = Submit { header, roster_generation: 0, wait_millis: 0 };
+    let request = Submit::new(header);
     let is_at_limit = |error: &CallError| error.to_string().contains("other submissions");
     let mut results = (stepped.list_peers(group).into_iter())
         .map(|peer| stepped.retry_call(|| client.call_rpc(&peer, &request, TIMEOUT)));
     results.find(|result| !result.as_ref().is_err_and(is_at_limit)).unwrap()?;
     (0..submission.components.len()).try_for_each(|shard| {
         let blobs = submission.get_shard(shard).select_shares(group.get_index());
-        upload_shard(stepped, group, submission, shard, blobs.into())
+        upload_shard(stepped, group, submission, shard, blobs)
     })
 }
 
@@ -180,7 +180,7 @@ fn a_submission_of_another_epoch_or_member_or_size_is_refused() {
     commit_components(member, &mut oversized);
     assert_refused(&stepped, &GroupSet::THREE, &oversized, "bytes, expected");
     oversized.components.push(oversized.components[1].clone());
-    oversized.descriptors.push(oversized.descriptors[1]);
+    oversized.descriptors.push(oversized.descriptors[1].clone());
     alter_header(member, &mut oversized, |_| {});
     assert_refused(&stepped, &GroupSet::THREE, &oversized, "commits to 4 shards");
     let attachment = vec![0; ServerLimits::default().member.max_request_bytes];

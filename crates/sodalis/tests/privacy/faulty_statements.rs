@@ -75,7 +75,7 @@ fn alter_announced_manifest(
             if MessageKind::parse_header(payload) == Some(MessageKind::Announcement)
                 && let Some(digest) = bytes[1..].first_chunk_mut().filter(|it| **it != [0; 32])
             {
-                alter(recipient, request.shard_id.shard, digest);
+                alter(recipient, request.session_id.shard_id.shard, digest);
                 *payload = bytes.into();
             }
         }

@@ -10,8 +10,8 @@ use sodalis_flow::{FlowRecord, protocol};
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{
-    Attributes, Findings, Layout, LayoutParameters, Report, SplitShard, build_sketch,
-    open_component, split_sketch,
+    Attributes, Findings, Layout, LayoutParameters, Report, Sharing, build_sketch,
+    open_folded_component, split_sketch,
 };
 
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(11, 7, 93, 1));
@@ -200,22 +200,23 @@ fn min_packets_does_not_show_that_a_reporter_is_over_capacity() {
 }
 
 #[test]
-#[should_panic(expected = "two groups read the whole report")]
-fn two_groups_cannot_read_a_report() {
+fn any_two_groups_read_a_report() {
     let layout = Layout::new(&LayoutParameters::new_minimal(), &[1; 32], 1);
     let sketch = build_sketch(&layout, &detect_probes(&[SOURCE])).0;
-    let is_readable = |(shard, split): (usize, &SplitShard)| {
-        let ([first, second], [_, third]) = (split.select_shares(0), split.select_shares(1));
-        let mut sum = vec![0; layout.get_shard_size(shard)];
-        for blob in [first, second, third] {
-            let mut component = vec![0; sum.len()];
-            open_component(&layout, shard, &blob).unwrap().read_bytes(0, &mut component);
-            sum.iter_mut().zip(component).for_each(|(sum, byte)| *sum ^= byte);
+    for group_count in [3, 4] {
+        let pairs = (0..group_count).flat_map(|last| (0..last).map(move |first| [first, last]));
+        let shards = split_sketch(&sketch, Sharing::new(group_count, 0), &[0; 32]);
+        for pair in pairs {
+            for (shard, split) in shards.iter().enumerate() {
+                let mut blobs = pair.map(|group| split.select_shares(group)).concat();
+                blobs.sort();
+                blobs.dedup();
+                let mut sum = vec![0; layout.get_shard_size(shard)];
+                open_folded_component(&layout, shard, &blobs).unwrap().read_bytes(0, &mut sum);
+                assert!(sum == sketch.get_shard(shard), "groups={pair:?} shard={shard}");
+            }
         }
-        sum == sketch.get_shard(shard)
-    };
-    let shards = split_sketch(&sketch, 0, &[0; 32]);
-    assert!(!shards.iter().enumerate().all(is_readable), "two groups read the whole report");
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Deliberate leaks, which show that the statistical tests can fail.
 
 use sodalis_protocol::Epoch;
-use sodalis_protocol::submission::{compute_share_context, find_explicit_component};
-use sodalis_sketch::{ShardDescriptor, ShardPosition, open_component};
+use sodalis_protocol::submission::compute_share_context;
+use sodalis_sketch::{ShardPosition, open_component};
 use sodalis_submitter::Submission;
 
 use crate::fixtures::{SEED_RANGE, commit_components};
@@ -27,11 +27,12 @@ pub fn create_leaking_submission(
 ) -> Submission {
     let consortium = &member.uploader.consortium;
     let layout = consortium.get_configuration(epoch).create_layout(epoch);
-    let explicit = find_explicit_component(consortium, epoch, &member.name).unwrap();
     let context = compute_share_context(consortium, epoch, &member.name);
     let sketch = member.create_sketch(epoch, hosts);
     let mut submission = member.share_sketch(epoch, &sketch);
     for (shard, blobs) in submission.components.iter_mut().enumerate() {
+        let descriptor = &mut submission.descriptors[shard];
+        let explicit = descriptor.explicit_component;
         let first_seed_blob = blobs[(explicit + 1) % 3].clone();
         let mut masks = vec![0; blobs[explicit].len() - SEED_RANGE.start];
         for component in [(explicit + 1) % 3, (explicit + 2) % 3] {
@@ -49,17 +50,11 @@ pub fn create_leaking_submission(
             masks.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
             blobs[component] = blob.into();
         }
-        let position =
-            ShardPosition { layout: &layout, context, shard, explicit_component: explicit };
+        let position = ShardPosition { layout: &layout, context, shard, group_count: blobs.len() };
         // The first pass fixes the commitments, on which the density witness depends.
         for _ in 0..2 {
-            let descriptor = ShardDescriptor::from_blobs(
-                &position,
-                [0; 16],
-                blobs.each_ref().map(|blob| &blob[..]),
-            );
-            let sample_seed =
-                descriptor.create_input(&context, shard, Default::default()).sample_seed;
+            descriptor.commit_to_blobs(&position, blobs);
+            let sample_seed = descriptor.create_shares(&context, shard, 0, Vec::new()).sample_seed;
             let bytes = sketch.shards[shard].append_witness(&sample_seed);
             let masked = bytes.iter().zip(&masks).map(|(byte, mask)| byte ^ mask);
             blobs[explicit] =

@@ -31,9 +31,10 @@ impl ReceivedView {
             let mut position = format!("{sender}: {method}");
             let deliveries = received.list_deliveries();
             for (delivery, payload) in
-                deliveries.iter().filter(|(it, _)| it.shard_id.epoch == epoch)
+                deliveries.iter().filter(|(it, _)| it.session_id.shard_id.epoch == epoch)
             {
-                let (shard, sequence_number) = (delivery.shard_id.shard, delivery.sequence_number);
+                let (shard, sequence_number) =
+                    (delivery.session_id.shard_id.shard, delivery.sequence_number);
                 shape.insert(format!("{position} {shard} {sequence_number}"), vec![payload.len()]);
                 if self.request_ids.insert((sender.clone(), Digest::hash_value("id", delivery))) {
                     self.add_engine_message(sender, payload);
