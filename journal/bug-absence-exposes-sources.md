@@ -7,7 +7,7 @@
 - **A faulty group can cause the absence,** by flooding that member's link or an honest group's. The honest groups cannot tell that from a member that is down, and must
   go on without one that is down. Anyone who can flood a member's link has the same power, so the defence is upstream filtering.
 - **What narrows it:** bands instead of totals, and `vote_lifetime_seconds = 0`.
-- **Test,** expected to fail: `absence_does_not_show_what_a_member_reported`.
+- **Test:** `absence_shows_what_a_member_reported`.
 - **Checked** by an independent model: the argument holds. A margin on the threshold only moves it: a rule that hides M must treat `r - 1` and `r` reporters alike for every `r`.
 
 ## Attempts

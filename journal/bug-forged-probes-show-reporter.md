@@ -19,5 +19,5 @@
   | Count only probes that complete a handshake | Needs a responder in every member's unused space, and misses every stateless scan and flood. |
   | Filter forged sources | Happens in the forger's network, not at the members. |
 
-- **Test,** expected to fail: `forged_probes_do_not_show_who_reported_a_source`.
+- **Test:** `forged_probes_show_who_reported_a_source`.
 - **Checked** by an independent model: the argument holds with premise 5, which it added. It did not repeat the measurement.

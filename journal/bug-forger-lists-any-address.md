@@ -6,5 +6,5 @@
   the innocent address. Preferring not to list would leave nothing to list, since every scan and every flood without a handshake has such a twin.
 - **What narrows it:** higher thresholds only raise the forger's cost in proportion. A check of the ingress link needs the routing table,
   which flow records lack, and transit links accept nearly every source. The allowlist, the built-in protections, the mark `spoofable` and the default dry run limit the harm.
-- **Test,** expected to fail: `forged_packets_list_no_address`.
+- **Test:** `forged_packets_list_any_address`.
 - **Checked** by an independent model: the argument holds for every address outside the allowlists. A check of TTLs or TCP options fails too, because the forger chooses them.

@@ -48,4 +48,4 @@ The manual had claimed 49% to 54%, which holds only for a prober that does not f
 Root votes, IPv6 and ports would keep their limits even then.
 
 - **Checked** by an independent model, which ran nothing. The conclusion holds. It removed two claims, that the published sources contain the member's and that every policy gives the exact difference, and added the step from the stated capacity.
-- **Tests,** expected to fail: `crates/sodalis-sketch/src/build/tests/known_leaks.rs`.
+- **Tests:** `crates/sodalis-sketch/src/build/tests/documented_limits.rs`.

@@ -8,5 +8,5 @@
 - **What stays hidden:** which members those reporters are, unless the sweeper also [forges probes](bug-forged-probes-show-reporter.md).
 - **What narrows it:** the density check stretches a sweep from one epoch to 9 or more. A higher `min_reporters` moves the exposed band up, at a third of the
   sources for `k = 4`. A limit on votes over time, or on votes that nobody shares, would drop an honest member's votes too, which could be marked secretly as for a full sketch. But it only slows a sweep, and one vote tests a chosen prefix.
-- **Tests,** expected to fail: `sweep_of_one_member_exposes_no_source_with_two_reporters`, `sweeps_of_two_members_expose_no_source_with_one_reporter`.
+- **Tests:** `sweep_of_one_member_exposes_a_source_with_two_reporters`, `sweeps_of_two_members_expose_a_source_with_one_reporter`.
 - **Checked** by an independent model: the leak is unavoidable, but its speed is not. It corrected the number of epochs, and the reason against a limit over time.

@@ -1,7 +1,7 @@
 # Two groups together read every report (open, not attempted)
 
 - **Found by** the developers: it is the price of [replicated sharing](sharing.md#choice).
-- **Test,** expected to fail: `two_groups_cannot_read_a_report`.
+- **Test:** `any_two_groups_read_a_report`.
 
 ## No promise forces it
 

@@ -52,7 +52,7 @@ async fn resume_cluster(world: &World, directory: &Path) {
         .lines()
         .map(|line| serde_json::from_str(line).unwrap())
         .collect();
-    let is_current_release = consortium.get_latest().hash_version > 1;
+    let is_current_release = directory.ends_with(concat!(env!("CARGO_PKG_VERSION"), "/cluster"));
     let open_epoch = expected.last().unwrap().epoch;
     let cluster = Cluster::create_machines(world, ClusterShape::SMALLEST, consortium.clone());
     read_disks(world, &directory.join("disks.tar.zst"));

@@ -1,7 +1,5 @@
 //! Root gates start as shards arrive, and nothing is verified or opened without an agreed manifest.
 
-mod known_bugs;
-
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
@@ -320,4 +318,19 @@ fn malformed_or_oversized_announcement_is_refused() {
             assert_eq!(error, MpcError::InvalidAnnouncement { peer: PartyIndex::ALL[2] });
         }
     }
+}
+
+#[test]
+fn member_that_uploads_twice_discards_the_early_gates_of_all_members() {
+    let [once, twice] = [0, MEMBER_COUNT].map(|first_upload_index| {
+        let [log, ..] = Fixture::new(3, 0).assert_findings(MEMBER_COUNT, |_, inputs| {
+            let mut arrivals = inputs[..MEMBER_COUNT].to_vec();
+            arrivals[0] = inputs[first_upload_index].clone();
+            schedule_batches(&arrivals, 3)
+        });
+        log.count_gate_bytes()
+    });
+    // The waste exceeds the member's own share of the gates, and at most doubles them.
+    let expected = once + once / MEMBER_COUNT + 1..=2 * once;
+    assert!(expected.contains(&twice), "expected {expected:?} gate bytes, found {twice}");
 }

@@ -9,11 +9,11 @@ mod authorization;
 mod common;
 #[path = "../common/daemon.rs"]
 mod daemon;
+mod documented_limits;
 mod faulty_evaluation;
 mod faulty_members;
 mod faulty_statements;
 mod fixtures;
-mod known_leaks;
 mod port_limits;
 mod secrets;
 #[allow(dead_code, unused_imports, reason = "the `cluster` target uses the rest")]

@@ -5,8 +5,8 @@
 
 mod capacities;
 mod counts;
+mod documented_limits;
 mod instruction_sets;
-mod known_leaks;
 mod long_runs;
 mod member;
 mod table_seeds;

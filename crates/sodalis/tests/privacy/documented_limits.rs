@@ -1,5 +1,5 @@
-//! What results disclose against the privacy promise. Each test asserts the promise, and is expected
-//! to fail. They run the default detector, sketch and merge in this process.
+//! What results disclose, as `docs/concepts/privacy.md` documents it. The tests run the default
+//! detector, sketch and merge in this process.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
@@ -15,6 +15,7 @@ use sodalis_sketch::{
 };
 
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(11, 7, 93, 1));
+const SOURCE_PREFIX: &str = "11.7.93.0/24";
 const MIN_REPORTERS: usize = 3;
 
 /// Returns the detector of a member whose unused space got 10,000 packets from each of `sources`,
@@ -81,42 +82,40 @@ fn create_sweep() -> Report {
 }
 
 #[test]
-#[should_panic(expected = "forged probes show whether member 1 reported the source")]
-fn forged_probes_do_not_show_who_reported_a_source() {
+fn forged_probes_show_who_reported_a_source() {
     // Member 0 is the prober. The secret is whether the other reporter is member 1 or member 2.
     let mut cases = [1, 2].map(|reporter_index| create_reports(&[0, reporter_index]));
     assert_eq!(merge_reports(&cases[0]), merge_reports(&cases[1]), "without probes");
     cases[0][1] = detect_probes(&[SOURCE, SOURCE]);
     cases[1][1] = detect_probes(&[SOURCE]);
     let [first, second] = cases.map(|reports| list_sources(&reports));
-    assert_eq!(first, second, "forged probes show whether member 1 reported the source");
+    assert!(first.is_empty());
+    assert_eq!(second, [SOURCE_PREFIX]);
 }
 
 #[test]
-#[should_panic(expected = "the absence of member 5 shows whether it reported the source")]
-fn absence_does_not_show_what_a_member_reported() {
+fn absence_shows_what_a_member_reported() {
     let cases = [4, 5].map(|reporter_index| create_reports(&[0, 1, reporter_index]));
     assert_eq!(merge_reports(&cases[0]), merge_reports(&cases[1]), "with all members");
     let [first, second] = cases.map(|reports| list_sources(&reports[..5]));
-    assert_eq!(first, second, "the absence of member 5 shows whether it reported the source");
+    assert_eq!(first, [SOURCE_PREFIX]);
+    assert!(second.is_empty());
 }
 
 #[test]
-#[should_panic(expected = "the absence of member 5 shows how many sources it reports")]
-fn absence_does_not_show_the_size_of_a_member() {
+fn absence_shows_the_size_of_a_member() {
     let cases = [10, 90].map(|source_count| {
         let indices = [0..100, 0..100, 0..0, 0..0, source_count..100, 0..source_count];
         indices.map(|indices| add_sources(Report::default(), indices))
     });
     assert_eq!(merge_reports(&cases[0]), merge_reports(&cases[1]), "with all members");
     let [small, large] = cases.map(|reports| list_sources(&reports[..5]).len());
-    assert_eq!(small, large, "the absence of member 5 shows how many sources it reports");
+    assert_eq!([small, large], [90, 10]);
 }
 
 /// [`SOURCE`] sends in epoch 1 only, and its reporters repeat their votes at random.
 #[test]
-#[should_panic(expected = "repeated absences show whether member 5 reported the source")]
-fn repeated_absences_do_not_show_what_one_absence_hides() {
+fn repeated_absences_show_what_one_absence_hides() {
     let consortium = DetectionSettings {
         vote_lifetime_seconds: 600,
         vote_repeat_percent: 50,
@@ -135,7 +134,8 @@ fn repeated_absences_do_not_show_what_one_absence_hides() {
         }))
     });
     assert_eq!(first[0], second[0], "after one absence");
-    assert_eq!(first, second, "repeated absences show whether member 5 reported the source");
+    assert!(first.iter().any(|sources| *sources == [SOURCE_PREFIX]));
+    assert!(second.iter().all(Vec::is_empty));
 }
 
 /// Returns the sources that are released only because the first `sweeper_count` members sweep.
@@ -147,22 +147,19 @@ fn expose_sources(sweeper_count: usize, reporter_indices: &[usize]) -> Vec<Strin
 }
 
 #[test]
-#[should_panic(expected = r#"one sweep exposes ["11.7.93.0/24"]"#)]
-fn sweep_of_one_member_exposes_no_source_with_two_reporters() {
+fn sweep_of_one_member_exposes_a_source_with_two_reporters() {
     let sources = expose_sources(1, &[4, 5]);
-    assert!(sources.is_empty(), "one sweep exposes {sources:?}");
+    assert_eq!(sources, [SOURCE_PREFIX]);
 }
 
 #[test]
-#[should_panic(expected = r#""11.7.93.0/24" has one reporter, and is exposed"#)]
-fn sweeps_of_two_members_expose_no_source_with_one_reporter() {
+fn sweeps_of_two_members_expose_a_source_with_one_reporter() {
     let sources = expose_sources(2, &[5]);
-    assert!(sources.is_empty(), "{:?} has one reporter, and is exposed", sources[0]);
+    assert_eq!(sources, [SOURCE_PREFIX]);
 }
 
 #[test]
-#[should_panic(expected = r#"a sweep of a known /40 exposes ["2a00:1:5d::/48"]"#)]
-fn sweep_of_a_known_ipv6_prefix_exposes_no_source_with_two_reporters() {
+fn sweep_of_a_known_ipv6_prefix_exposes_a_source_with_two_reporters() {
     let mut reports = create_reports(&[]);
     let mut add_source = |member_index: usize, segment| {
         let address = Ipv6Addr::new(0x2a00, 1, segment, 0, 0, 0, 0, 1);
@@ -171,7 +168,7 @@ fn sweep_of_a_known_ipv6_prefix_exposes_no_source_with_two_reporters() {
     (4..6).for_each(|member_index| add_source(member_index, 0x5d));
     (0..256).for_each(|segment| add_source(0, segment));
     let sources = list_sources(&reports);
-    assert!(sources.is_empty(), "a sweep of a known /40 exposes {sources:?}");
+    assert_eq!(sources, ["2a00:1:5d::/48"]);
 }
 
 /// Returns the findings if member 5, which reports [`SOURCE`], has fewer and more sources than rows.
@@ -186,17 +183,15 @@ fn merge_below_and_above_capacity() -> [Findings; 2] {
 }
 
 #[test]
-#[should_panic(expected = "incomplete_reports shows that a third member is over capacity")]
-fn two_members_do_not_learn_that_a_third_is_over_capacity() {
+fn two_members_learn_that_a_third_is_over_capacity() {
     let [below, above] = merge_below_and_above_capacity().map(|it| it.activity.incomplete_reports);
-    assert_eq!(below, above, "incomplete_reports shows that a third member is over capacity");
+    assert_eq!([below, above], [false, true]);
 }
 
 #[test]
-#[should_panic(expected = "min_packets shows that a reporter is over capacity")]
-fn min_packets_does_not_show_that_a_reporter_is_over_capacity() {
+fn min_packets_shows_that_a_reporter_is_over_capacity() {
     let [below, above] = merge_below_and_above_capacity().map(|it| it.sources[0].min_packets);
-    assert_eq!(below, above, "min_packets shows that a reporter is over capacity");
+    assert_eq!([below, above], [10_000, 0]);
 }
 
 #[test]
@@ -220,8 +215,7 @@ fn any_two_groups_read_a_report() {
 }
 
 #[test]
-#[should_panic(expected = r#"30,000 forged packets list ["11.7.93.0/24"]"#)]
-fn forged_packets_list_no_address() {
+fn forged_packets_list_any_address() {
     let sources = list_sources(&create_reports(&[0, 1, 2]));
-    assert!(sources.is_empty(), "30,000 forged packets list {sources:?}");
+    assert_eq!(sources, [SOURCE_PREFIX]);
 }

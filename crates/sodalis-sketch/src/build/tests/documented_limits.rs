@@ -1,5 +1,5 @@
-//! Probers that estimate a member's number of sources despite its secret limits. Each test asserts
-//! the privacy promise, and is expected to fail.
+//! Probers that estimate a member's number of sources despite its secret limits.
+//! `docs/concepts/privacy.md` documents each of them.
 
 use super::long_runs::{Table, count_sources, test_forged_source};
 use super::member::*;
@@ -11,22 +11,21 @@ const MAX_SOURCE_COUNT: u64 = 600;
 const FILLING_COUNT: u64 = 5600;
 
 /// `take_reading` gets a member's key, and a secret count of up to `max_count`.
-fn assert_count_is_hidden(max_count: u64, take_reading: fn(Option<[u8; 32]>, u64) -> f64) {
+fn assert_prober_beats_guessing(max_count: u64, take_reading: fn(Option<[u8; 32]>, u64) -> f64) {
     let pairs = Parallelism::new(4).map_tasks(0..MEMBER_COUNT, |number| {
         let count = 1 + number * max_count / MEMBER_COUNT;
         (count as f64, take_reading(Some(create_key(number)), count))
     });
     let (guessing_error, error) = compute_errors(&pairs);
     assert!(
-        error > 0.85 * guessing_error,
-        "the prober beats guessing: error={error:.0}, guessing_error={guessing_error:.0}"
+        error <= 0.85 * guessing_error,
+        "the prober does not beat guessing: error={error:.0}, guessing_error={guessing_error:.0}"
     );
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn source_count_is_hidden_from_a_prober_at_the_first_start() {
-    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, count| {
+fn prober_estimates_the_source_count_at_the_first_start() {
+    assert_prober_beats_guessing(MAX_SOURCE_COUNT, |key, count| {
         let mut member = Member::new(key, IPV4_SHARD, count);
         member.probe_rows(&member.list_probes(FILLING_COUNT), LIGHT_WEIGHT)
     });
@@ -34,9 +33,8 @@ fn source_count_is_hidden_from_a_prober_at_the_first_start() {
 
 /// The member has an unknown part of the published sources, which take no further row if forged.
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn source_count_is_hidden_from_a_prober_that_forges_the_published_sources() {
-    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, count| {
+fn prober_estimates_the_source_count_by_forging_the_published_sources() {
+    assert_prober_beats_guessing(MAX_SOURCE_COUNT, |key, count| {
         let mut member = Member::new(key, IPV4_SHARD, count).learn_baselines();
         let own_sources = member.list_probes(FILLING_COUNT);
         let numbers = FIRST_ORDINARY_NUMBER..FIRST_ORDINARY_NUMBER + MAX_SOURCE_COUNT;
@@ -49,26 +47,23 @@ fn source_count_is_hidden_from_a_prober_that_forges_the_published_sources() {
 
 /// The baseline is an hour old, and the prober raises it for 10 hours.
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn source_count_is_hidden_from_a_prober_that_raises_the_baseline() {
-    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, count| {
+fn prober_estimates_the_source_count_by_raising_the_baseline() {
+    assert_prober_beats_guessing(MAX_SOURCE_COUNT, |key, count| {
         let table = Table::new(key, IPV4_SHARD, count_sources(count));
         table.learn_baseline(360, 0).raise_baseline(3600)
     });
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn source_count_above_the_cap_of_the_baseline_is_hidden() {
-    assert_count_is_hidden(3 * MAX_SOURCE_COUNT, |key, count| {
+fn prober_estimates_a_source_count_above_the_cap_of_the_baseline() {
+    assert_prober_beats_guessing(3 * MAX_SOURCE_COUNT, |key, count| {
         Table::new(key, IPV4_SHARD, count_sources(count)).learn_baseline(360, 0).average_readings(1)
     });
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn change_of_the_source_count_is_hidden() {
-    assert_count_is_hidden(MAX_SOURCE_COUNT, |key, added_count| {
+fn prober_estimates_a_change_of_the_source_count() {
+    assert_prober_beats_guessing(MAX_SOURCE_COUNT, |key, added_count| {
         let mut table = Table::new(key, IPV4_SHARD, count_sources(200)).learn_baseline(100, 0);
         let reading = table.average_readings(1);
         table.sources = count_sources(200 + added_count);
@@ -77,8 +72,7 @@ fn change_of_the_source_count_is_hidden() {
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn chosen_source_is_hidden_from_a_prober_that_forges_it() {
+fn prober_detects_a_chosen_source_by_forging_it() {
     let accuracy = test_forged_source(IPV6_SHARD, MEMBER_COUNT, 2000);
-    assert!(accuracy < 0.62, "the prober beats guessing: accuracy={accuracy:.2}");
+    assert!(accuracy >= 0.62, "the prober does not beat guessing: accuracy={accuracy:.2}");
 }
