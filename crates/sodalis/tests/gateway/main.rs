@@ -28,3 +28,4 @@ mod restarts;
 mod results;
 mod stored_formats;
 mod support;
+mod webhook_retries;
