@@ -147,7 +147,7 @@ paths:
                   - required: [state]
                     properties:
                       state:
-                        enum: [pending, acknowledged, refused]
+                        enum: [pending, secured, acknowledged, refused]
                         description: >-
                           Follows from the receipts alone, and is final once `inclusion` is set. A
                           `pending` submission can be `included`.
@@ -594,6 +594,7 @@ components:
         epoch: { type: integer }
         member: { type: string }
         submission_id: { type: string }
+        group_count: { type: integer, default: 3, description: Absent in a consortium of three groups. }
         receipts:
           type: object
           description: By group.
