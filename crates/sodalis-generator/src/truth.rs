@@ -180,36 +180,48 @@ impl SiteEpoch<'_> {
                 && estimated_packets
                     >= (FLOOD_MIN_SOURCE_PACKETS_PER_SECOND * parameters.epoch_seconds).into();
         }
-        // Only hosts above the ordinary threshold have a second target.
-        let scans_service = |index: usize| {
-            let single_host = std::array::from_fn(|other| other == index);
-            host_mask[index] && self.has_targets(report, single_host, SCAN_MIN_SERVICE_ADDRESSES)
-        };
-        self.has_targets(report, host_mask, SCAN_MIN_TARGETS)
+        let scans_service =
+            |index: usize| host_mask[index] && self.is_service_scanner(report, index);
+        self.has_targets(report, host_mask)
             || self.traffic.get_site(self.population, self.rank).has_service_port()
                 && (0..MAX_HOST_COUNT).any(scans_service)
     }
 
-    /// Returns whether the hosts in `host_mask` have a target in this epoch, and `min_count` in the window.
-    fn has_targets(
-        &self,
-        report: &Report,
-        host_mask: [bool; MAX_HOST_COUNT],
-        min_count: u32,
-    ) -> bool {
+    /// Returns whether the host at `index` has a probe in this epoch, and enough in the window, none of which
+    /// repeats a target. Only hosts above the ordinary threshold use a second port.
+    fn is_service_scanner(&self, report: &Report, index: usize) -> bool {
+        let parameters = &self.traffic.parameters;
+        if report.observation.packet_counts[index] == 0 {
+            return false;
+        }
+        let window_epochs = SCAN_WINDOW_SECONDS.div_ceil(parameters.epoch_seconds);
+        let epochs = (parameters.first_epoch..=self.epoch).rev().take(window_epochs as usize);
+        let targets = epochs
+            .filter_map(|epoch| {
+                self.traffic.observe_site(self.population, self.rank, report.member, epoch)
+            })
+            .map(|observation| {
+                observation.list_targets(std::array::from_fn(|other| other == index))
+            })
+            .try_fold(0, |all, targets| (all & targets == 0).then_some(all | targets));
+        targets.is_some_and(|targets| targets.count_ones() >= SCAN_MIN_SERVICE_ADDRESSES)
+    }
+
+    /// Returns whether the hosts in `host_mask` have a target in this epoch, and enough in the window.
+    fn has_targets(&self, report: &Report, host_mask: [bool; MAX_HOST_COUNT]) -> bool {
         let parameters = &self.traffic.parameters;
         let window_epochs = SCAN_WINDOW_SECONDS.div_ceil(parameters.epoch_seconds);
         let mut earlier_epochs =
             (parameters.first_epoch..self.epoch).rev().take(window_epochs as usize - 1);
         let mut targets = report.observation.list_targets(host_mask);
-        while (1..min_count).contains(&targets.count_ones())
+        while (1..SCAN_MIN_TARGETS).contains(&targets.count_ones())
             && let Some(epoch) = earlier_epochs.next()
         {
             let observation =
                 self.traffic.observe_site(self.population, self.rank, report.member, epoch);
             targets |= observation.map_or(0, |observation| observation.list_targets(host_mask));
         }
-        targets.count_ones() >= min_count
+        targets.count_ones() >= SCAN_MIN_TARGETS
     }
 }
 

@@ -41,8 +41,12 @@ impl Target {
         Self(bits & ((1 << Self::BITS) - 1))
     }
 
+    pub fn get_port(self) -> u16 {
+        self.0 as u16
+    }
+
     #[inline]
-    fn get_protocol(self) -> u8 {
+    pub fn get_protocol(self) -> u8 {
         CODED_PROTOCOLS[(self.0 >> 16) as usize % CODED_PROTOCOLS.len()]
     }
 }
@@ -60,8 +64,6 @@ pub struct TargetSet {
     pattern_count: u32,
     service_address_count: u32,
     service_port_count: u32,
-    /// The most addresses on one service port for which [`has_redundant_servers`] does not hold.
-    pub single_service_count: u32,
 }
 
 impl TargetSet {
@@ -74,7 +76,6 @@ impl TargetSet {
             pattern_count: 1,
             service_address_count: 0,
             service_port_count: 0,
-            single_service_count: 0,
         }
     }
 
@@ -83,7 +84,6 @@ impl TargetSet {
         self.deliberate_targets.clear();
         self.high_udp_targets.clear();
         (self.pattern_count, self.service_address_count, self.service_port_count) = (1, 0, 0);
-        self.single_service_count = 0;
     }
 
     #[inline]
@@ -134,9 +134,6 @@ impl TargetSet {
         self.deliberate_targets.push((target, is_service));
         self.service_address_count += u32::from(is_service && !has_service_address);
         self.service_port_count += u32::from(is_service && port_matches == 0);
-        if is_service && !has_redundant_servers(protocol, port) {
-            self.single_service_count = self.single_service_count.max(port_matches + 1);
-        }
         let has_limit = self.deliberate_targets.len() == self.get_deliberate_limit();
         let counts = [
             self.service_address_count,
@@ -202,12 +199,6 @@ impl TargetSet {
         let is_retrying = sum_counts(rows) > (u64::from(folded_count) + 1) * COUNT_SCALE;
         if is_retrying && folded_count < ENOUGH_FOLDED_TARGETS { 0 } else { folded_count }
     }
-}
-
-/// Returns whether an ordinary client tries several addresses in turn on `port`: a domain's mail, name and
-/// time servers. Pings, which have no port, are what monitors send.
-fn has_redundant_servers(protocol: u8, port: u16) -> bool {
-    !matches!(protocol, TCP | UDP) || matches!(port, 25 | 53 | 123)
 }
 
 /// Returns whether all `rows` have one port and distinct addresses, like those of most scanners.

@@ -9,12 +9,13 @@ use crate::traffic::*;
 /// Returns the percentage of the active bots in `range` that get a vote, for each epoch. A bot is active in an epoch
 /// with probability `activity`, and then sends `probe_count` probes.
 fn measure_votes(
+    mut member: Member,
     range: &str,
     bot_count: usize,
     (activity, probe_count): (f64, usize),
     epoch_count: usize,
 ) -> Vec<usize> {
-    let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(1));
+    let mut rng = SeededRng::seed_from_u64(1);
     let mut bots =
         Vec::from_iter((0..bot_count).map(|_| draw_address(parse_prefix(range), &mut rng)));
     bots.sort_unstable();
@@ -35,32 +36,35 @@ fn measure_votes(
     (0..epoch_count).map(measure_epoch).collect()
 }
 
-#[test]
-fn experiment() {
-    for (range, count) in [
-        ("45.16.0.0/16", 100),
-        ("45.16.0.0/16", 3000),
-        ("45.0.0.0/8", 25_600),
-        ("2a00:1::/40", 100),
-        ("64.0.0.0/3", 1_000_000),
-        ("128.0.0.0/2", 1_000_000),
-    ] {
-        for rate in [(0.2, 1), (0.9, 1), (0.9, 2), (0.9, 6)] {
-            println!(
-                "{range} {count} {rate:?}: {:?}",
-                measure_votes(
-                    range,
-                    count,
-                    rate,
-                    if rate.0 < 0.5 {
-                        30
-                    } else if rate.1 == 6 {
-                        3
-                    } else {
-                        14
-                    }
-                )
-            );
-        }
+/// Asserts that 98% of the bots have a vote from the sixth epoch on.
+fn check_botnet(memory_limit_mib: u32, range: &str, bot_count: usize) {
+    for probe_count in [1, 2, 6] {
+        let member = Member::with_memory_limit(memory_limit_mib);
+        let percentages = measure_votes(member, range, bot_count, (0.9, probe_count), 20);
+        assert!(
+            percentages[5..].iter().all(|&percentage| percentage >= 98),
+            "{range} {probe_count}: {percentages:?}"
+        );
     }
+}
+
+#[test]
+fn bots_that_share_a_block_are_reported() {
+    for (range, bot_count) in [("45.16.0.0/16", 100), ("45.16.0.0/16", 3000), ("2a00:1::/40", 100)]
+    {
+        check_botnet(1024, range, bot_count);
+    }
+}
+
+/// This is the next test at a 32nd of its size.
+#[test]
+fn bots_that_fill_the_scan_window_keep_their_votes() {
+    check_botnet(create_settings().detection.memory_limit_mib / 32, "45.0.0.0/8", 31_250);
+}
+
+/// Run it with `cargo test -p sodalis-detect --test detection million -- --ignored`.
+#[test]
+#[ignore = "takes a minute"]
+fn million_bots_keep_their_votes() {
+    check_botnet(create_settings().detection.memory_limit_mib, "64.0.0.0/3", 1_000_000);
 }

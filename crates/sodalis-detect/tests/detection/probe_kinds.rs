@@ -87,25 +87,42 @@ fn ethereum_node_that_dials_stale_peers_in_used_space_is_not_reported() {
 }
 
 #[test]
-fn host_with_three_addresses_on_one_service_port_gets_a_vote_at_every_level() {
+fn host_with_three_addresses_on_one_service_port_gets_votes_until_it_repeats_one() {
     for (source, level_count) in [("45.1.2.3", 3), ("2a01:1::1", 6)] {
         let mut member = Member::default();
-        let counts = [0, 1, 1, 2].map(|index| {
+        let counts = [0, 1, 2, 2].map(|index| {
             list_votes(&member.run_epoch([create_probe(parse_address(source), index)]).report).len()
         });
-        assert_eq!(counts, [0, 0, 0, level_count], "{source}");
+        assert_eq!(counts, [0, 0, level_count, 0], "{source}");
     }
 }
 
 #[test]
-fn three_addresses_do_not_suffice_for_neighbours_or_for_redundant_servers() {
+fn three_addresses_do_not_suffice_for_neighbours_retries_or_redundant_servers() {
     let neighbours = (0..4).map(|index| create_probe([45, 1, 2, index].into(), index));
     assert_eq!(Member::default().run_epoch(neighbours).report.count_votes(Level::V4Slash24), 0);
     let source = parse_address("45.1.2.3");
+    let retry = |index| FlowRecord {
+        packets: Some(3),
+        sampling_interval: None,
+        ..create_probe(source, index)
+    };
+    assert!(!is_reported(&mut Member::default(), (0..4).map(retry)));
     for port in [25, 53, 45_000] {
         let probes =
             (0..4).map(|index| create_syn(source, get_unused_address(source, index), port));
         assert!(!is_reported(&mut Member::default(), probes), "port={port}");
+    }
+}
+
+#[test]
+fn preparation_leaves_no_vote_for_a_host_that_repeats_an_address_before_the_close() {
+    let source = parse_address("45.1.2.3");
+    for (last_index, expected) in [(3, true), (0, false)] {
+        let mut member = Member::default();
+        member.add_records((0..3).map(|index| create_probe(source, index)));
+        member.prepare_close();
+        assert_eq!(is_reported(&mut member, [create_probe(source, last_index)]), expected);
     }
 }
 

@@ -78,15 +78,21 @@ fn draw_targets(rng: &mut SeededRng) -> Vec<Target> {
 }
 
 fn is_scan(targets: &[Target]) -> bool {
+    let has_repetition = BTreeSet::from_iter(targets).len() < targets.len();
+    let has_peer = targets.iter().any(|it| it.kind == PortKind::PeerToPeer);
+    let is_single_service = |target: &Target| {
+        !has_repetition
+            && !has_peer
+            && target.kind == PortKind::Service
+            && ![0, 25, 53, 123].contains(&target.port)
+    };
     let targets = BTreeSet::from_iter(targets.iter().filter(|it| it.kind != PortKind::PeerToPeer));
     let count_targets =
         |matches: &dyn Fn(&Target) -> bool| targets.iter().filter(|it| matches(it)).count();
     let services = targets.iter().filter(|target| target.kind == PortKind::Service);
     targets.iter().any(|target| {
-        let is_single_service =
-            target.kind == PortKind::Service && ![0, 25, 53, 123].contains(&target.port);
         count_targets(&|it| (it.protocol, it.port) == (target.protocol, target.port))
-            >= if is_single_service { 3 } else { 5 }
+            >= if is_single_service(target) { 3 } else { 5 }
             || count_targets(&|it| it.protocol == TCP && it.address_index == target.address_index)
                 >= 5
     }) || BTreeSet::from_iter(services.clone().map(|it| it.address_index)).len() >= 5
@@ -173,7 +179,7 @@ fn light_ipv6_sources_add_up_in_their_ancestors() {
         let create_record = |index: u16| {
             let subnet = if has_new_hosts { index } else { 0 };
             let source = [0x2a01, 1, index / probe_count * stride, subnet, 0, 0, 0, 1];
-            create_probe(source.into(), index as u8)
+            FlowRecord { dst_port: Some(45_000), ..create_probe(source.into(), index as u8) }
         };
         let (end, context) = (probe_count * 200, format!("{probe_count} {stride}"));
         for (indices, expected) in

@@ -138,7 +138,7 @@ fn dense_scanners_that_recur_are_not_noise() {
         });
         assert_eq!(
             Vec::from_iter(host_counts),
-            [[0; 4], [HOST_COUNT; 4]].concat(),
+            [&[0; 2][..], &[HOST_COUNT; 6]].concat(),
             "hosts_per_block={hosts_per_block}"
         );
     }

@@ -141,17 +141,15 @@ fn single_samples_of_sessions_to_many_servers_are_no_brute_force() {
 
 /// Its records are those of [`single_samples_of_sessions_to_many_servers_are_no_brute_force`].
 #[test]
-#[should_panic(expected = "brute force without a sampled SYN or FIN is missed")]
-fn brute_force_is_reported_from_24_samples() {
+fn brute_force_with_24_samples_is_missed_without_a_sampled_syn_or_fin() {
     let count = count_released_trials(20, 20, 24);
-    assert!(count >= 192, "brute force without a sampled SYN or FIN is missed: {count} of 200");
+    assert!((100..192).contains(&count), "{count} of 200");
 }
 
 #[test]
-#[should_panic(expected = "brute force with 60 packets a connection is missed")]
-fn brute_force_of_long_connections_is_reported_from_100_samples() {
+fn brute_force_of_long_connections_is_often_missed_with_100_samples() {
     let count = count_released_trials(20, 60, 100);
-    assert!(count >= 130, "brute force with 60 packets a connection is missed: {count} of 200");
+    assert!((80..130).contains(&count), "{count} of 200");
 }
 
 #[test]
@@ -241,13 +239,12 @@ fn two_idle_sessions_to_each_server_are_no_brute_force() {
 
 /// Its records are those of [`two_idle_sessions_to_each_server_are_no_brute_force`].
 #[test]
-#[should_panic(expected = "the unclosed connections are missed")]
-fn brute_force_with_one_unclosed_connection_to_each_server_is_reported() {
+fn brute_force_with_one_unclosed_connection_to_each_server_looks_like_idle_sessions() {
     let epochs = list_reported_epochs(80, |index| {
         let record = create_login(index, index, SYN | PSH | ACK, 20);
         vec![FlowRecord { duration_millis: Some(1000), ..record }]
     });
-    assert!(!epochs.is_empty(), "the unclosed connections are missed");
+    assert_eq!(epochs, [0; 0]);
 }
 
 #[test]
@@ -490,14 +487,12 @@ fn records_of_a_server_count_alike_however_they_are_split() {
 }
 
 #[test]
-#[should_panic(expected = "a monitor was reported")]
-fn first_rounds_of_a_monitor_are_no_scan() {
-    assert!(!is_reported(&mut Member::default(), create_pings(0..48)), "a monitor was reported");
+fn first_rounds_of_a_monitor_look_like_a_scan() {
+    assert!(is_reported(&mut Member::default(), create_pings(0..48)));
 }
 
 #[test]
-#[should_panic(expected = "an SSH client was reported")]
-fn client_with_many_short_connections_is_no_brute_force() {
+fn client_with_many_short_connections_looks_like_brute_force() {
     let logins = (0..16).map(|index| create_login(index % 5, index, SYN | ACK | PSH, 20));
-    assert!(!is_reported(&mut Member::default(), logins), "an SSH client was reported");
+    assert!(is_reported(&mut Member::default(), logins));
 }

@@ -16,6 +16,7 @@ pub struct SavedEntry {
     /// The epochs from the entry's own to the last closed one.
     pub age: u32,
     pub probe_count: u16,
+    /// The target, and [`Entry::is_single_packet`] in the next higher bit.
     pub target: u64,
     pub is_provisional: bool,
 }
@@ -26,7 +27,11 @@ impl SavedEntry {
         let epoch = Epoch(last_epoch.0.wrapping_sub(self.age.into()));
         let target = Target(self.target % (1 << Target::BITS));
         let entry = Entry::new(self.host.try_into().ok()?, epoch, target, self.probe_count.into());
-        Some(entry.with_provisional(self.is_provisional))
+        Some(
+            entry
+                .with_provisional(self.is_provisional)
+                .with_single_packet(self.target >> Target::BITS == 1),
+        )
     }
 }
 
@@ -47,7 +52,7 @@ impl<F: AddressFamily> SavedEntries<F> {
             host: entry.get_host(),
             age: entry.get_age(self.last_epoch),
             probe_count: entry.count_probes() as u16,
-            target: entry.get_target().0,
+            target: entry.get_target().0 | u64::from(entry.is_single_packet()) << Target::BITS,
             is_provisional: entry.is_provisional(),
         })
     }

@@ -417,6 +417,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                 Pass::Preparation => {
                     let state = blocks.entry(block).or_default();
                     state.is_deferred |= add_all_hosts().or(epoch_noise).is_some() || had_noise;
+                    // A repeated probe would withdraw this vote.
+                    state.is_deferred |= tallies.iter().any(|tally| tally.scans_service);
                     state.candidate_count += count_noise_candidates::<F>(epoch_tallies)
                         .max(count_noise_candidates::<F>(&tallies));
                     if state.is_deferred {

@@ -8,14 +8,17 @@ use crate::address::AddressFamily;
 use crate::scan::noise::get_block;
 use crate::scan::partition::get_partition;
 use crate::scan::sorting::replace_groups;
-use crate::scan::targets::Target;
+use crate::scan::targets::{Target, TargetSet};
 use crate::scan::unused_space::saved_entries::SavedEntries;
 use crate::settings::{Rules, Structure};
 
 const IS_PROVISIONAL: u64 = 1 << Target::BITS;
-const PROBE_COUNT_SHIFT: u32 = Target::BITS + 1;
+const IS_SINGLE_PACKET: u64 = IS_PROVISIONAL << 1;
+const PROBE_COUNT_SHIFT: u32 = Target::BITS + 2;
 /// A window has at least this part of its budget, whatever the other family's takes.
 const MIN_BUDGET_DIVISOR: usize = 4;
+/// A host is summarized at the memory limit if it has met the scan rule within this part of the window.
+const SUMMARY_DIVISOR: u32 = 4;
 
 /// Some probes of one host in one epoch.
 #[derive(Clone, Copy)]
@@ -24,15 +27,15 @@ pub struct Entry<F: AddressFamily> {
     host: F::Host,
     /// The low bits of the epoch number.
     epoch: u32,
-    /// The target, [`IS_PROVISIONAL`] and the probe count.
+    /// The target, [`IS_PROVISIONAL`], [`IS_SINGLE_PACKET`] and the probe count.
     bits: u64,
 }
 
 impl<F: AddressFamily> Entry<F> {
-    /// `probe_count` saturates at 16 bits.
+    /// `probe_count` saturates at 15 bits.
     #[inline]
     pub fn new(host: F::Host, epoch: Epoch, target: Target, probe_count: u64) -> Self {
-        let bits = probe_count.min(u16::MAX.into()) << PROBE_COUNT_SHIFT | target.0;
+        let bits = probe_count.min(u64::MAX >> PROBE_COUNT_SHIFT) << PROBE_COUNT_SHIFT | target.0;
         Self { host, epoch: epoch.0 as u32, bits }
     }
 
@@ -60,6 +63,16 @@ impl<F: AddressFamily> Entry<F> {
     /// Returns whether the probes were taken for noise. They count only once their host recurs.
     pub fn is_provisional(&self) -> bool {
         self.bits & IS_PROVISIONAL != 0
+    }
+
+    /// Returns whether each of the probes is known to have no retransmission.
+    pub fn is_single_packet(&self) -> bool {
+        self.bits & IS_SINGLE_PACKET != 0
+    }
+
+    #[must_use]
+    pub fn with_single_packet(self, is_single_packet: bool) -> Self {
+        Self { bits: self.bits | if is_single_packet { IS_SINGLE_PACKET } else { 0 }, ..self }
     }
 
     #[must_use]
@@ -200,10 +213,43 @@ impl<F: AddressFamily> Window<F> {
         })
     }
 
+    /// Replaces the entries of each fast scanner by a single one, which expires when they would have ceased to
+    /// be a scan. Such a host loses a vote only if it pauses for most of the window.
+    fn summarize_scanners(&mut self, epoch: Epoch, rules: &Rules) {
+        let (mut summarized, mut targets) =
+            (Vec::new(), TargetSet::new(rules.scan_min_destinations));
+        for entries in self.list_hosts() {
+            targets.clear_targets();
+            let mut probe_count = 0;
+            let oldest_needed =
+                entries.iter().filter(|entry| !entry.is_provisional()).find(|entry| {
+                    targets.insert_target(entry.get_target());
+                    probe_count += entry.count_probes();
+                    targets.is_scan() && probe_count >= rules.scan_min_probes.into()
+                });
+            let max_age =
+                entries[0].get_age(epoch).saturating_add(rules.window_epochs / SUMMARY_DIVISOR);
+            match oldest_needed.filter(|entry| entry.get_age(epoch) <= max_age) {
+                Some(&Entry { host, epoch, .. }) => {
+                    summarized.push(Entry::new(
+                        host,
+                        Epoch(epoch.into()),
+                        Target::ENOUGH,
+                        sum_probes(entries),
+                    ));
+                }
+                None => summarized.extend_from_slice(entries),
+            }
+        }
+        summarized.shrink_to_fit();
+        self.entries = summarized.into();
+    }
+
     /// Enforces `max_entry_count` on all `windows`, which end with `epoch`. Returns the number of
     /// dropped entries, and the latest epoch among them.
     ///
-    /// Hosts are dropped by lowest count and then by age. Among spoofed hosts that shortens the
+    /// Fast scanners are summarized first, so that a large botnet keeps all its votes. If that does not suffice,
+    /// hosts are dropped by lowest count and then by age. Among spoofed hosts that shortens the
     /// window uniformly, so the remaining noise is still Poisson distributed.
     pub fn enforce_limit(
         windows: &mut [Self],
@@ -215,6 +261,8 @@ impl<F: AddressFamily> Window<F> {
         if old_entry_count <= max_entry_count {
             return (0, None);
         }
+        windows.iter_mut().for_each(|window| window.summarize_scanners(epoch, rules));
+        let summary_age = if Self::count_entries(windows) < old_entry_count { 0 } else { u32::MAX };
         let mut entry_counts = vec![0; 1 << 16];
         for (rank, entries) in windows.iter().flat_map(|window| window.rank_entries(epoch, rules)) {
             entry_counts[rank] += entries.len();
@@ -226,7 +274,7 @@ impl<F: AddressFamily> Window<F> {
         });
         // The best rank is never dropped whole: its hosts fill the window in a fixed order.
         let rank_limit = fitting_ranks.count().max(1);
-        let (mut remaining_count, mut min_dropped_age) = (max_entry_count, u32::MAX);
+        let (mut remaining_count, mut min_dropped_age) = (max_entry_count, summary_age);
         for window in &mut *windows {
             let mut is_retained = Vec::with_capacity(window.entries.len());
             for (rank, entries) in window.rank_entries(epoch, rules) {

@@ -10,6 +10,7 @@ use crate::scan::targets::{Target, TargetSet};
 use crate::scan::unused_space::recurrence::{
     HostProbes, MIN_RETAINED_PROVISIONAL_COUNT, ZoneNoise, get_unexpired_entries,
 };
+use crate::scan::unused_space::service_scan::{is_service_scan, is_single_packet};
 use crate::scan::unused_space::window::{Entry, Window};
 use crate::settings::Rules;
 
@@ -131,13 +132,20 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
             if tally.depth == Depth::Host {
                 self.add_rows(rows, probe_count);
                 let count = self.copy_host(tally.host, start, probe_count, tally.history);
-                let scans_service =
-                    self.targets.single_service_count >= self.rules.scan_min_service_addresses;
+                let meets_threshold = self.targets.is_scan()
+                    && count >= u64::from(self.rules.scan_min_probes) * COUNT_SCALE;
+                let scans_service = !meets_threshold
+                    && is_service_scan(
+                        &self.new_entries[start..],
+                        self.rules.scan_min_service_addresses,
+                    );
                 window_tallies.push(Tally { count, scans_service, ..tally.clone() });
             } else {
                 let entry =
                     Entry::new(rows[0].host, self.epoch, Target::from_row(&rows[0]), probe_count);
-                self.new_entries.push(entry.with_provisional(true));
+                self.new_entries.push(
+                    entry.with_provisional(true).with_single_packet(is_single_packet(&rows[0])),
+                );
                 window_tallies.extend(self.copy_inactive_host(tally.host, start));
             }
         }
@@ -175,7 +183,11 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
     /// targets in `self.targets`.
     #[inline]
     fn add_rows(&mut self, rows: &[Row<F>], probe_count: u64) {
-        let create_entry = |target, count| Entry::new(rows[0].host, self.epoch, target, count);
+        let has_single_packets = rows.iter().all(is_single_packet);
+        let create_entry = |target, count| {
+            Entry::new(rows[0].host, self.epoch, target, count)
+                .with_single_packet(has_single_packets)
+        };
         if self.targets.fold_targets(rows) == ENOUGH_FOLDED_TARGETS {
             self.targets.insert_target(Target::ENOUGH);
             self.new_entries.push(create_entry(Target::ENOUGH, probe_count));
