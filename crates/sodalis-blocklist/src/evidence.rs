@@ -2,8 +2,9 @@
 
 use std::io::{self, Write};
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_sketch::{Flag, FlagSet, Kind, Service, Source, Vector};
+use sodalis_sketch::{Flag, FlagSet, Kind, Role, Service, Source, Vector};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -24,7 +25,7 @@ impl Action {
     }
 }
 
-/// The union of the flags, and the highest levels, that some results state for a /24 or /48.
+/// The union of the flags, and the highest levels, that some results state for a source or host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub min_members: u16,
@@ -66,9 +67,37 @@ impl Evidence {
         }
     }
 
+    /// Returns the part of a source's evidence that applies to one of its hosts, which has `roles`.
+    /// The levels stay those of the whole source.
+    #[must_use]
+    pub fn restrict_to_roles(self, roles: FlagSet<Role>) -> Self {
+        let get_kind = |role| if role == Role::Scanner { Kind::Scan } else { Kind::Flood };
+        let vectors = self.vectors.iter_flags();
+        Self {
+            kinds: roles.iter_flags().map(get_kind).collect(),
+            vectors: match vectors.filter(|it| roles.contains_flag(it.get_role())).collect() {
+                vectors if has_reflection(vectors) || !roles.contains_flag(Role::Reflector) => vectors,
+                // The members named different reflection vectors. With only its direct vectors,
+                // this reflector would be blocked.
+                _ => FlagSet::default(),
+            },
+            services: if roles.contains_flag(Role::Scanner) { self.services } else { FlagSet::default() },
+            ..self
+        }
+    }
+
+    /// Returns each host of `source` with its own evidence. In a result of format version 1, which
+    /// has no roles, that is the evidence of the whole source.
+    pub fn list_hosts(source: &Source) -> impl Iterator<Item = (IpNet, Self)> {
+        let evidence = Self::from(source);
+        source.list_hosts().map(move |(host, roles)| {
+            (host, roles.map_or(evidence, |roles| evidence.restrict_to_roles(roles)))
+        })
+    }
+
     pub fn get_action(&self) -> Action {
         let has_unnamed_flood = self.kinds.contains_flag(Kind::Flood) && self.vectors.is_empty();
-        if self.vectors.iter_flags().any(Vector::is_reflection) {
+        if has_reflection(self.vectors) {
             Action::RateLimit
         } else if self.kinds.is_empty() || has_unnamed_flood {
             Action::Monitor
@@ -82,6 +111,10 @@ impl Evidence {
         let names = [join_names(self.services), join_names(self.vectors), join_names(self.kinds)];
         Vec::from_iter(names.into_iter().filter(|names| !names.is_empty())).join(" ")
     }
+}
+
+fn has_reflection(vectors: FlagSet<Vector>) -> bool {
+    vectors.iter_flags().any(Vector::is_reflection)
 }
 
 /// Returns the names of `flags`, separated by spaces.

@@ -71,6 +71,9 @@ pub struct ActivityVotes {
     pub flood_rates: BTreeMap<Vector, u64>,
     /// The vectors of floods with randomly spoofed sources.
     pub spoofed_floods: FlagSet<Vector>,
+    /// The UDP source ports of reflected floods. They share the capacity of `probed_ports`, and
+    /// take priority over them.
+    pub reflection_ports: Vec<u16>,
     pub flooded_destination_count: u64,
     /// Distinct probed ports.
     pub probed_port_count: u64,
@@ -97,6 +100,9 @@ pub struct Activity {
     pub probed_ports: Vec<Port>,
     pub floods: Vec<Flood>,
     pub spoofed_floods: FlagSet<Vector>,
+    /// The UDP source ports of reflected floods, in ascending order.
+    #[serde(default)]
+    pub reflection_ports: Vec<u16>,
     pub min_flooded_destinations: u64,
     pub min_probed_ports: u64,
     pub min_probed_addresses: u64,
@@ -104,9 +110,12 @@ pub struct Activity {
     pub incomplete_reports: bool,
 }
 
-/// The votes other than ports: the rates of the first 16 vectors in words 0 and 1, and the rest in
-/// word 2. Ledgers hold these words, so no field moves.
-pub type SummaryWords = [u64; 3];
+/// The votes other than ports: the rates of the first 16 vectors in words 0 and 1, the vectors from
+/// index 19 on in word 3, and the rest in word 2. Ledgers hold these words, so no field moves.
+pub type SummaryWords = [u64; 4];
+
+/// The bits of each vector in word 3: its rate, and then the vote for a spoofed flood.
+const BITS_PER_VECTOR: usize = 6;
 
 const FLOODED_DESTINATIONS: Thermometer = Thermometer { shift: 16, thresholds: &[1, 4, 16, 64] };
 const PROBED_PORTS: Thermometer =
@@ -119,24 +128,28 @@ fn get_rate_thermometer(vector: Vector) -> (usize, Thermometer) {
     let thresholds = &[1, 100_000, 1_000_000, 10_000_000, 100_000_000];
     match vector.get_index() {
         index @ ..16 => (index / 8, Thermometer { shift: index % 8 * 8, thresholds }),
-        index => (2, Thermometer { shift: 44 + (index - 16) * thresholds.len(), thresholds }),
+        index @ 16..19 => (2, Thermometer { shift: 44 + (index - 16) * thresholds.len(), thresholds }),
+        index => (3, Thermometer { shift: (index - 19) * BITS_PER_VECTOR, thresholds }),
     }
 }
 
-/// Returns the bit of word 2 that is a vote for a spoofed flood of `vector`.
-fn get_spoofed_bit(vector: Vector) -> usize {
-    match vector.get_index() {
-        index @ ..16 => index,
-        index => index + FLOODED_DESTINATIONS.thresholds.len(),
-    }
+/// Returns the word index and the one-bit code of a spoofed flood of `vector`.
+fn get_spoofed_code(vector: Vector) -> (usize, Thermometer) {
+    let (word_index, shift) = match vector.get_index() {
+        index @ ..16 => (2, index),
+        index @ 16..19 => (2, index + FLOODED_DESTINATIONS.thresholds.len()),
+        _ => (3, get_rate_thermometer(vector).1.get_bit_range().end),
+    };
+    (word_index, Thermometer { shift, thresholds: &[1] })
 }
 
-const _: () = assert!(Vector::ALL.len() <= 20, "word 2 has bits for 20 vectors");
+const _: () = assert!((Vector::ALL.len() - 19) * BITS_PER_VECTOR <= 64, "word 3 is full");
 
 impl ActivityVotes {
     /// Also votes for every port and level that `other` votes for.
     pub(crate) fn add_votes(&mut self, other: &Self) {
         self.probed_ports.extend(&other.probed_ports);
+        self.reflection_ports.extend(&other.reflection_ports);
         for (&vector, &other_rate) in &other.flood_rates {
             let rate = self.flood_rates.entry(vector).or_default();
             *rate = other_rate.max(*rate);
@@ -158,10 +171,10 @@ impl ActivityVotes {
             let (word_index, thermometer) = get_rate_thermometer(vector);
             words[word_index] |= thermometer.encode_value(rate);
         }
-        let spoofed_bits =
-            self.spoofed_floods.iter_flags().map(|vector| 1 << get_spoofed_bit(vector));
-        words[2] |= spoofed_bits.sum::<u64>()
-            | FLOODED_DESTINATIONS.encode_value(self.flooded_destination_count)
+        for (word_index, code) in self.spoofed_floods.iter_flags().map(get_spoofed_code) {
+            words[word_index] |= code.encode_value(1);
+        }
+        words[2] |= FLOODED_DESTINATIONS.encode_value(self.flooded_destination_count)
             | PROBED_PORTS.encode_value(self.probed_port_count)
             | PROBED_ADDRESSES.encode_value(self.probed_address_count)
             | INCOMPLETE.encode_value(self.is_incomplete.into());
@@ -176,24 +189,28 @@ impl Activity {
         let rates = Vector::ALL.iter().map(|&vector| get_rate_thermometer(vector));
         let counts = [FLOODED_DESTINATIONS, PROBED_PORTS, PROBED_ADDRESSES, INCOMPLETE]
             .map(|code| (2, code));
-        let levels = rates.chain(counts).map(|(word, code)| (word, code.get_bit_range()));
-        let flags = Vector::ALL.iter().copied().map(get_spoofed_bit).map(|bit| (2, bit..bit + 1));
-        levels
-            .chain(flags)
+        let flags = Vector::ALL.iter().copied().map(get_spoofed_code);
+        (rates.chain(counts).chain(flags))
+            .map(|(word, code)| (word, code.get_bit_range()))
             .map(|(word, bits)| 64 * word + bits.start..64 * word + bits.end)
             .collect()
     }
 
-    pub fn from_summary(words: SummaryWords, probed_ports: Vec<Port>) -> Self {
+    /// Returns an activity without ports.
+    pub fn from_summary(words: SummaryWords) -> Self {
+        let is_spoofed = |vector: &Vector| {
+            let (word_index, code) = get_spoofed_code(*vector);
+            code.decode_value(words[word_index]) > 0
+        };
         let floods = Vector::ALL.iter().map(|&vector| {
             let (word_index, thermometer) = get_rate_thermometer(vector);
             Flood { vector, min_packets_per_second: thermometer.decode_value(words[word_index]) }
         });
         Self {
-            probed_ports,
+            probed_ports: Vec::new(),
+            reflection_ports: Vec::new(),
             floods: floods.filter(|flood| flood.min_packets_per_second > 0).collect(),
-            spoofed_floods: (Vector::ALL.iter().copied())
-                .filter(|&vector| words[2] >> get_spoofed_bit(vector) & 1 == 1)
+            spoofed_floods: Vector::ALL.iter().copied().filter(is_spoofed)
                 .collect(),
             min_flooded_destinations: FLOODED_DESTINATIONS.decode_value(words[2]),
             min_probed_ports: PROBED_PORTS.decode_value(words[2]),
@@ -209,6 +226,7 @@ impl Activity {
             probed_ports: self.probed_ports.iter().map(|&port| (port, 1)).collect(),
             flood_rates: rates.collect(),
             spoofed_floods: self.spoofed_floods,
+            reflection_ports: self.reflection_ports.clone(),
             flooded_destination_count: self.min_flooded_destinations,
             probed_port_count: self.min_probed_ports,
             probed_address_count: self.min_probed_addresses,

@@ -1,4 +1,4 @@
-//! The 64 attribute votes of a source prefix.
+//! The attribute votes of a source prefix, and the roles of a host.
 
 use std::ops::{BitOr, BitOrAssign, Range};
 
@@ -37,13 +37,47 @@ define_flags! {
         /// TCP servers' answers to spoofed SYNs.
         SynAck = "syn_ack",
         Gre = "gre",
+        /// TCP with other flags than those of `Syn`, `AckRst` and `SynAck`.
+        Tcp = "tcp",
+        /// An IP protocol that has no vector of its own.
+        OtherProtocol = "other_protocol",
+        /// UDP that is reflected from one of [`crate::Activity::reflection_ports`].
+        UdpReflection = "udp_reflection",
+        /// ICMP errors and echo replies, which answer spoofed packets.
+        IcmpReply = "icmp_reply",
+        /// TCP resets that answer spoofed packets.
+        TcpReply = "tcp_reply",
     }
 }
 
 impl Vector {
     /// Returns whether the senders can be ordinary servers that answer spoofed requests.
     pub fn is_reflection(self) -> bool {
-        !matches!(self, Self::Syn | Self::Icmp | Self::Udp | Self::AckRst | Self::Gre)
+        DIRECT_VECTOR_MASK >> self.get_index() & 1 == 0
+    }
+
+    /// Returns the role of a host that sends this vector.
+    pub fn get_role(self) -> Role {
+        if self.is_reflection() { Role::Reflector } else { Role::Flooder }
+    }
+}
+
+const DIRECT_VECTOR_MASK: u64 = 1 << Vector::Syn as u8
+    | 1 << Vector::Icmp as u8
+    | 1 << Vector::Udp as u8
+    | 1 << Vector::AckRst as u8
+    | 1 << Vector::Gre as u8
+    | 1 << Vector::Tcp as u8
+    | 1 << Vector::OtherProtocol as u8;
+
+define_flags! {
+    /// What one host was reported for, as opposed to the other hosts of its /24 or /48.
+    Role {
+        Scanner = "scanner",
+        /// A sender of a direct flood.
+        Flooder = "flooder",
+        /// A server that floods a victim with answers to spoofed requests.
+        Reflector = "reflector",
     }
 }
 
@@ -162,8 +196,8 @@ impl Measure {
 }
 
 impl Kind {
-    /// Returns the bits in [`Attributes`] that a result shows only for sources of this kind: the
-    /// services of a scan, or the vectors of a flood.
+    /// Returns the bits in the first word of [`Attributes`] that a result shows only for sources of
+    /// this kind: the services of a scan, or the vectors of a flood.
     pub fn get_detail_bits(self) -> Range<usize> {
         match self {
             Self::Scan => SERVICE_SHIFT..64,
@@ -176,68 +210,100 @@ const POWERS_OF_TEN: [u64; 10] =
     [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000, 1_000_000_000];
 const KIND_SHIFT: usize = 21;
 const VECTOR_SHIFT: usize = KIND_SHIFT + Kind::ALL.len();
-const SERVICE_SHIFT: usize = VECTOR_SHIFT + Vector::ALL.len();
+/// The number of vectors in the first word. The others are in the extension.
+const WORD_VECTOR_COUNT: usize = 19;
+const WORD_VECTOR_MASK: u64 = (1 << WORD_VECTOR_COUNT) - 1;
+const SERVICE_SHIFT: usize = VECTOR_SHIFT + WORD_VECTOR_COUNT;
+const _: () = assert!(Attributes::EXTENSION_VECTOR_BITS.end <= 64 + u16::BITS as usize);
 const _: () = assert!(SERVICE_SHIFT + Service::ALL.len() == 64);
 
 /// One member's attribute votes for an IPv4 /24 or an IPv6 /48. `|` is the union of the votes.
+///
+/// A report holds up to millions of them, so they have no padding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Attributes(u64);
+#[repr(C, packed(2))]
+pub struct Attributes {
+    pub(crate) word: u64,
+    /// Bits 64 to 79. Those after [`Self::EXTENSION_VECTOR_BITS`] are spare, and are never opened.
+    pub(crate) extension: u16,
+}
 
 impl Attributes {
     /// The measures precede these bits, and the details of the kinds follow them.
     pub const KIND_BITS: Range<usize> = KIND_SHIFT..VECTOR_SHIFT;
+    pub const EXTENSION_VECTOR_BITS: Range<usize> = 64..64 + Vector::ALL.len() - WORD_VECTOR_COUNT;
 
-    pub fn from_bits(bits: u64) -> Self {
-        Self(bits)
+    pub fn from_bits(bits: u128) -> Self {
+        Self { word: bits as u64, extension: (bits >> 64) as u16 }
     }
 
-    pub fn to_bits(self) -> u64 {
-        self.0
+    pub fn to_bits(self) -> u128 {
+        u128::from(self.extension) << 64 | u128::from(self.word)
+    }
+
+    fn with_word_bits(self, bits: u64) -> Self {
+        Self { word: self.word | bits, ..self }
     }
 
     #[must_use]
     pub fn with_kind(self, kind: Kind) -> Self {
-        Self(self.0 | 1 << (KIND_SHIFT + kind.get_index()))
+        self.with_word_bits(1 << (KIND_SHIFT + kind.get_index()))
     }
 
     #[must_use]
     pub fn with_kinds(self, kinds: FlagSet<Kind>) -> Self {
-        Self(self.0 | kinds.to_bits() << KIND_SHIFT)
+        self.with_word_bits(kinds.to_bits() << KIND_SHIFT)
     }
 
     #[must_use]
     pub fn with_vectors(self, vectors: FlagSet<Vector>) -> Self {
-        Self(self.0 | vectors.to_bits() << VECTOR_SHIFT)
+        self | Self {
+            word: (vectors.to_bits() & WORD_VECTOR_MASK) << VECTOR_SHIFT,
+            extension: (vectors.to_bits() >> WORD_VECTOR_COUNT) as u16,
+        }
     }
 
     #[must_use]
     pub fn with_services(self, services: FlagSet<Service>) -> Self {
-        Self(self.0 | services.to_bits() << SERVICE_SHIFT)
+        self.with_word_bits(services.to_bits() << SERVICE_SHIFT)
     }
 
     /// Adds a vote for every threshold of `measure` that is at most `value`.
     #[must_use]
     pub fn with_measure(self, measure: Measure, value: u64) -> Self {
         let implied_bit = if value > 0 { measure.get_implying_bit() } else { 0 };
-        Self(self.0 | implied_bit | measure.get_thermometer().encode_value(value))
+        self.with_word_bits(implied_bit | measure.get_thermometer().encode_value(value))
     }
 
     pub fn get_kinds(self) -> FlagSet<Kind> {
-        FlagSet::from_bits(self.0 >> KIND_SHIFT)
+        FlagSet::from_bits(self.word >> KIND_SHIFT)
     }
 
     pub fn get_vectors(self) -> FlagSet<Vector> {
-        FlagSet::from_bits(self.0 >> VECTOR_SHIFT)
+        let high_bits = u64::from(self.extension) << WORD_VECTOR_COUNT;
+        FlagSet::from_bits(self.word >> VECTOR_SHIFT & WORD_VECTOR_MASK | high_bits)
     }
 
     pub fn get_services(self) -> FlagSet<Service> {
-        FlagSet::from_bits(self.0 >> SERVICE_SHIFT)
+        FlagSet::from_bits(self.word >> SERVICE_SHIFT)
     }
 
     /// Returns the highest threshold of `measure` that has a vote, or 0.
     pub fn get_measure(self, measure: Measure) -> u64 {
-        let implied_level = u64::from(self.0 & measure.get_implying_bit() != 0);
-        measure.get_thermometer().decode_value(self.0).max(implied_level)
+        let implied_level = u64::from(self.word & measure.get_implying_bit() != 0);
+        measure.get_thermometer().decode_value(self.word).max(implied_level)
+    }
+
+    /// Returns the roles of a host that has these attributes. They are all that the sketch keeps
+    /// of a host's attributes.
+    pub fn get_roles(self) -> FlagSet<Role> {
+        let vectors = self.get_vectors().to_bits();
+        let roles = [
+            (Role::Scanner, self.get_kinds().contains_flag(Kind::Scan)),
+            (Role::Flooder, vectors & DIRECT_VECTOR_MASK != 0),
+            (Role::Reflector, vectors & !DIRECT_VECTOR_MASK != 0),
+        ];
+        roles.into_iter().filter_map(|(role, is_present)| is_present.then_some(role)).collect()
     }
 }
 
@@ -245,12 +311,12 @@ impl BitOr for Attributes {
     type Output = Self;
 
     fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
+        Self { word: self.word | other.word, extension: self.extension | other.extension }
     }
 }
 
 impl BitOrAssign for Attributes {
     fn bitor_assign(&mut self, other: Self) {
-        self.0 |= other.0;
+        *self = *self | other;
     }
 }

@@ -1,7 +1,7 @@
 //! The byte layout of every shard in one epoch.
 //!
-//! A shard is its root cells, then its presence table and row tables. The activity shard is its
-//! port cells, then the summary words.
+//! A shard is its root cells, then its presence table, row tables and role table. The activity
+//! shard is its port cells, then the summary words.
 
 use std::fmt;
 use std::ops::Range;
@@ -15,6 +15,8 @@ use crate::{DensityCheck, Family, LayoutParameters, Level, Port, Prefix, Protoco
 const CELLS_PER_VOTE: usize = 13;
 /// A member's IPv6 /48 votes, as a multiple of its IPv6 rows.
 const IPV6_SOURCES_PER_ROW: usize = 8;
+/// A member's host votes, as a multiple of its rows in one table.
+const HOSTS_PER_ROW: usize = 8;
 /// Spare rows come in whole blocks, so a small table has none.
 const SPARE_ROWS_PER_BLOCK: usize = 32;
 
@@ -131,8 +133,12 @@ pub enum RowField {
     Presence,
     /// One bit for each child.
     Children,
-    /// One word of [`crate::Attributes`], for a source.
+    /// The first 64 bits of [`crate::Attributes`], for a source.
     Attributes,
+    /// The other 16 bits.
+    AttributeExtension,
+    /// One byte for a host, whose lowest bits are its [`crate::Role`]s. The table stores four bits.
+    Roles,
     /// One byte, for a prefix that is not a source: 0 if its row is stored.
     FingerprintError,
 }
@@ -171,10 +177,12 @@ pub struct FamilyLayout {
     pub root_vote_capacity: usize,
     pub(crate) spare_root_vote_count: usize,
     pub(crate) source_vote_capacity: usize,
+    pub host_capacity: usize,
     pub max_expanded_prefixes: usize,
     /// The number of address bits between two levels.
     pub child_bits: usize,
     pub(crate) presence: Plane,
+    pub(crate) roles: Plane,
     pub(crate) tables: Vec<Vec<(RowField, Plane)>>,
     /// The indices of the /24s in scope. Their concatenation is divided among the shards.
     root_ranges: Vec<Range<u64>>,
@@ -199,11 +207,12 @@ impl FamilyLayout {
         let children = (RowField::Children, 1 << child_bits);
         let (attributes, fingerprint) =
             ((RowField::Attributes, 64), (RowField::FingerprintError, 8));
+        let extension = (RowField::AttributeExtension, 16);
         let table_fields: &[&[_]] = match family {
-            Family::Ipv4 => &[&[children, attributes], &[children, fingerprint]],
-            Family::Ipv6 => &[&[children, attributes, fingerprint]],
+            Family::Ipv4 => &[&[children, attributes, extension], &[children, fingerprint]],
+            Family::Ipv6 => &[&[children, attributes, extension, fingerprint]],
         };
-        // As many as the upload's limit of 7.5 MB allows. More shards have more witnesses to send.
+        // As many as the upload's limit of 8.5 MB allows. More shards have more witnesses to send.
         let add_slots = |share: usize| (row_capacity * share / 32).saturating_sub(RIBBON_WIDTH);
         let spare_row_count = match (family, shard_count) {
             (Family::Ipv4, ..=16) => add_slots(11),
@@ -224,11 +233,14 @@ impl FamilyLayout {
         };
         let create_table = |fields: &&[_]| fields.iter().map(&mut append_plane).collect();
         let tables = table_fields.iter().map(create_table).collect();
+        let host_capacity = row_capacity * HOSTS_PER_ROW;
+        let max_host_count = host_capacity + spare_row_count;
+        let roles = Plane::new(shard_size, max_host_count, max_host_count / 16, 4);
         let create_hasher = |label: String| Hasher::new(key, epoch, &label);
         Self {
             family,
             shard_count,
-            shard_size,
+            shard_size: roles.get_range().end,
             cell_count,
             row_capacity,
             spare_row_count,
@@ -237,7 +249,9 @@ impl FamilyLayout {
             source_vote_capacity,
             max_expanded_prefixes: parameters.max_expanded_prefixes / shard_count,
             child_bits,
+            host_capacity,
             presence,
+            roles,
             tables,
             root_ranges: parameters.list_root_ranges(family),
             // If a source changed its shard, a prober could average out the other sources' rows.
@@ -327,12 +341,13 @@ impl FamilyLayout {
 
     pub(crate) fn get_plane(&self, level: Level, field: RowField) -> Plane {
         let table = self.tables[self.get_table_index(level)].iter().copied();
-        let mut planes = table.chain([(RowField::Presence, self.presence)]);
+        let mut planes = table.chain([(RowField::Presence, self.presence), (RowField::Roles, self.roles)]);
         planes.find(|&(other, _)| other == field).expect("the level's rows have the field").1
     }
 }
 
-/// The layout of the activity shard, whose root cells are ports.
+/// The layout of the activity shard, whose root cells are the probed TCP ports, the probed UDP ports
+/// and the reflection ports.
 #[derive(Clone)]
 pub struct ActivityLayout {
     /// The number of ports of each protocol that have a cell.
@@ -341,11 +356,15 @@ pub struct ActivityLayout {
 
 impl ActivityLayout {
     pub fn get_cell_count(&self) -> usize {
+        self.count_probed_cells() + self.port_count.next_multiple_of(64)
+    }
+
+    fn count_probed_cells(&self) -> usize {
         2 * self.port_count
     }
 
     pub fn get_vote_capacity(&self) -> usize {
-        self.get_cell_count() / CELLS_PER_VOTE
+        self.count_probed_cells() / CELLS_PER_VOTE
     }
 
     pub(crate) fn count_spare_votes(&self) -> usize {
@@ -362,9 +381,23 @@ impl ActivityLayout {
         (number < self.port_count).then(|| port.protocol as usize * self.port_count + number)
     }
 
-    /// Returns the port of a root cell.
-    pub fn get_port(&self, cell: usize) -> Port {
-        let protocol = if cell < self.port_count { Protocol::Tcp } else { Protocol::Udp };
-        Port { protocol, number: (cell % self.port_count) as u16 }
+    pub(crate) fn locate_reflection_port(&self, number: u16) -> Option<usize> {
+        let number = usize::from(number);
+        (number < self.port_count).then(|| self.count_probed_cells() + number)
+    }
+
+    /// Returns the probed ports and the reflection ports of the ascending root `cells`.
+    pub fn list_ports(&self, cells: &[usize]) -> (Vec<Port>, Vec<u16>) {
+        let probed_cell_count = self.count_probed_cells();
+        let (probed_cells, reflection_cells) =
+            cells.split_at(cells.partition_point(|&cell| cell < probed_cell_count));
+        let get_probed_port = |&cell: &usize| {
+            let protocol = if cell < self.port_count { Protocol::Tcp } else { Protocol::Udp };
+            Port { protocol, number: (cell % self.port_count) as u16 }
+        };
+        (
+            probed_cells.iter().map(get_probed_port).collect(),
+            reflection_cells.iter().map(|cell| (cell - probed_cell_count) as u16).collect(),
+        )
     }
 }

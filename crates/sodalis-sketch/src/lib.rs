@@ -27,14 +27,14 @@ mod sketch;
 mod vectorized;
 
 pub use activity::{Activity, ActivityVotes, Flood, Port, Protocol, SummaryWords};
-pub use attributes::{Attributes, Kind, Measure, Service, Vector};
+pub use attributes::{Attributes, Kind, Measure, Role, Service, Vector};
 pub use build::{
     CountBaselines, Overflow, SecretLimits, SketchBuilder, build_sketch, build_sketch_in_parallel,
 };
 pub use density::DensityCheck;
 pub use descriptor::{Commitment, ShardDescriptor, ShardInput, ShardPosition};
 pub use findings::{
-    Findings, FindingsError, InvalidShard, Source, get_member_band, list_upper_bands,
+    Findings, FindingsError, FindingsFormat, InvalidShard, Source, get_member_band, list_upper_bands,
 };
 pub use flags::{Flag, FlagSet};
 pub use layout::{ActivityLayout, FamilyLayout, Layout, RowField, ShardLayout};

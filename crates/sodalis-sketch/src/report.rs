@@ -15,7 +15,7 @@ pub struct Vote {
     pub index: u64,
     /// The priority when a capacity is exceeded, highest first. It never enters the sketch.
     pub weight: u32,
-    /// Empty unless the level is a source level.
+    /// Empty unless the prefix is a source or a host.
     pub attributes: Attributes,
 }
 
@@ -28,8 +28,13 @@ pub(crate) struct Chunk {
     /// The next 32 bits. Empty unless the level is longer than 32 bits.
     low_words: Vec<u32>,
     pub weights: Vec<u32>,
-    /// Empty unless the level is a source level.
+    /// Empty unless the level is that of sources or of hosts.
     attributes: Vec<Attributes>,
+}
+
+#[inline]
+fn has_attributes(level: Level) -> bool {
+    level.is_source() || level.is_host()
 }
 
 impl Chunk {
@@ -39,7 +44,7 @@ impl Chunk {
             high_words: Vec::with_capacity(capacity),
             low_words: Vec::with_capacity(if level.get_length() > 32 { capacity } else { 0 }),
             weights: Vec::with_capacity(capacity),
-            attributes: Vec::with_capacity(if level.is_source() { capacity } else { 0 }),
+            attributes: Vec::with_capacity(if has_attributes(level) { capacity } else { 0 }),
         }
     }
 
@@ -66,6 +71,8 @@ impl Report {
     /// Votes for `prefix` alone. Votes can be added in any order, and a repeated prefix counts
     /// once, with the highest weight and all attributes. `weight` saturates at `u32::MAX`.
     ///
+    /// The `attributes` of a host are its own kinds and vectors, from which its roles follow.
+    ///
     /// A vote has an effect only if the report also votes for every ancestor of `prefix`.
     #[inline]
     pub fn add_vote(&mut self, prefix: Prefix, weight: u64, attributes: Attributes) {
@@ -81,7 +88,7 @@ impl Report {
             chunk.low_words.push(bits as u32);
         }
         chunk.weights.push(weight.try_into().unwrap_or(u32::MAX));
-        if prefix.level.is_source() {
+        if has_attributes(prefix.level) {
             chunk.attributes.push(attributes);
         }
     }

@@ -38,8 +38,9 @@ impl<B: Backend> Descent<'_, B> {
         for (column, bits) in columns.zip(opened) {
             words[column / 64] |= bits[0] << (column % 64);
         }
-        let ports = port_cells.iter().map(|&cell| layout.get_port(cell)).collect();
-        self.findings.activity = Activity::from_summary(words, ports);
+        let (probed_ports, reflection_ports) = layout.list_ports(port_cells);
+        self.findings.activity =
+            Activity { probed_ports, reflection_ports, ..Activity::from_summary(words) };
         self.findings.truncated |= self.findings.activity.incomplete_reports;
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! With prepared cells it takes three rounds: the masks' AND gates, the padded votes with the
 //! reports, and the opening.
 
-use sodalis_sketch::{FamilyLayout, RowField};
+use sodalis_sketch::{FamilyLayout, Flag, FlagSet, Role, RowField};
 
 use super::Descent;
 use super::frontier::{Frontier, Node, select_bits};
@@ -52,7 +52,7 @@ impl<B: Backend> Descent<'_, B> {
         let level = parents.level.get_child().expect("hosts are never expanded");
         let mut children =
             Frontier::new(level, cells.iter().map(create_child).collect(), Vec::new());
-        if level.is_host() {
+        if cells.is_empty() {
             return Ok(children);
         }
         if let Some(votes) = votes {
@@ -65,6 +65,29 @@ impl<B: Backend> Descent<'_, B> {
             children.votes = evaluate_unverified(self.backend, builder.build_plan(&votes)).await?;
         }
         Ok(children)
+    }
+
+    /// Returns the roles of each of `hosts` that have `min_reporters` votes.
+    pub(super) async fn open_roles(
+        &mut self,
+        layout: &FamilyLayout,
+        hosts: &Frontier,
+    ) -> Result<Vec<FlagSet<Role>>, MpcError> {
+        const ROLE_COUNT: usize = Role::ALL.len();
+        let mut roles = vec![FlagSet::default(); hosts.nodes.len()];
+        if hosts.nodes.is_empty() {
+            return Ok(roles);
+        }
+        // Each role of each host becomes a node with a row of one bit, so no spare bit is opened.
+        let locate_cell = |cell| (cell / ROLE_COUNT, 8 * (cell / ROLE_COUNT) + cell % ROLE_COUNT);
+        let (positions, bits): (Vec<_>, Vec<_>) =
+            (0..ROLE_COUNT * hosts.nodes.len()).map(locate_cell).unzip();
+        let rows = select_bits(&self.read_field(layout, hosts, RowField::Roles), &bits);
+        let counted = self.count_children(&hosts.select_nodes(&positions), &rows, 1, None).await?;
+        for cell in counted.releases.open_cells(self.backend).await? {
+            roles[cell / ROLE_COUNT].insert_flag(Role::ALL[cell % ROLE_COUNT]);
+        }
+        Ok(roles)
     }
 
     async fn count_children(

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use sodalis_sketch::{
-    Attributes, FamilyLayout, Lookup, Measure, Prefix, RowField, list_upper_bands,
+    Attributes, FamilyLayout, FlagSet, Lookup, Measure, Prefix, Role, RowField, list_upper_bands,
 };
 
 use super::frontier::{Frontier, Node};
@@ -13,6 +13,13 @@ use super::sources::{
 };
 use super::{Descent, Member};
 use crate::{Backend, Kernel, MpcError, SecretBits};
+
+struct OpenedHost {
+    prefix: Prefix,
+    /// The index in the findings of the source that contains the host.
+    source_index: usize,
+    roles: FlagSet<Role>,
+}
 
 impl<B: Backend> Descent<'_, B> {
     /// Descends from the released root `cells`. A level without released prefixes takes no rounds.
@@ -56,16 +63,15 @@ impl<B: Backend> Descent<'_, B> {
         let mut presence = self.read_field(layout, &frontier, RowField::Presence);
         let (frontier, query) =
             self.narrow_sources(layout, frontier, &mut presence, &mut sources).await?;
-        let frontier = self
+        let hosts = self
             .open_attributes_and_hosts(layout, frontier, &presence, query, &mut sources)
             .await?;
 
         let findings = &mut self.findings;
         findings.sources = sources.iter().map(OpenedSource::to_source).collect();
         findings.truncated |= findings.sources.iter().any(|source| source.min_packets == 0);
-        for Node { index, source } in frontier.nodes {
-            let host = Prefix { level: frontier.level, index }.to_network();
-            findings.sources[source.expect("every host lies in a source")].hosts.push(host);
+        for OpenedHost { prefix, source_index, roles } in hosts {
+            findings.sources[source_index].add_host(prefix.to_network(), roles);
         }
         Ok(())
     }
@@ -115,7 +121,8 @@ impl<B: Backend> Descent<'_, B> {
                 AttributeVotes::list_measures(&frontier, &rows, measure_bits, min_reporters);
             open_answers(self.backend, &votes, bands.take(), min_reporters, sources).await?;
         }
-        let query = SourceQuery { frontier: frontier.copy_nodes(), rows, bits, bands };
+        let extensions = self.read_field(layout, &frontier, RowField::AttributeExtension);
+        let query = SourceQuery { frontier: frontier.copy_nodes(), rows, extensions, bits, bands };
         Ok((frontier, query))
     }
 
@@ -128,7 +135,7 @@ impl<B: Backend> Descent<'_, B> {
         presence: &[SecretBits],
         query: SourceQuery,
         sources: &mut [OpenedSource],
-    ) -> Result<Frontier, MpcError> {
+    ) -> Result<Vec<OpenedHost>, MpcError> {
         let Self { shard, min_reporters, manifest_hash, contributor_count, .. } = *self;
         let Some(session) = self.backend.as_session() else {
             query.open_remaining(self.backend, presence, min_reporters, sources).await?;
@@ -161,17 +168,22 @@ impl<B: Backend> Descent<'_, B> {
         Ok(hosts)
     }
 
-    /// Returns a frontier that is empty or consists of hosts.
     async fn open_hosts(
         &mut self,
         layout: &FamilyLayout,
         mut frontier: Frontier,
         sources: &[OpenedSource],
-    ) -> Result<Frontier, MpcError> {
+    ) -> Result<Vec<OpenedHost>, MpcError> {
         while !frontier.nodes.is_empty() && !frontier.level.is_host() {
             frontier = self.expand_frontier(layout, frontier, sources).await?;
         }
-        Ok(frontier)
+        let roles = self.open_roles(layout, &frontier).await?;
+        let create_host = |(position, roles): (usize, _)| OpenedHost {
+            prefix: Prefix { level: frontier.level, index: frontier.nodes[position].index },
+            source_index: frontier.locate_source(position),
+            roles,
+        };
+        Ok(roles.into_iter().enumerate().map(create_host).collect())
     }
 
     /// Records the nodes of `frontier` unless they are sources, and returns their released children.

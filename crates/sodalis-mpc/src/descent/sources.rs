@@ -30,6 +30,7 @@ impl OpenedSource {
 pub(super) const ROW_COUNT_BITS: Range<usize> = 0..1;
 /// The other levels of [`Measure::Packets`].
 pub(super) const PACKET_BITS: Range<usize> = 1..9;
+/// The first word of the attributes.
 pub(super) const ALL_BITS: Range<usize> = 0..64;
 /// The measures and kinds, in ranges whose lengths are powers of two. A stored row is the vote for
 /// bit 0, so that is reached whenever another packet level is.
@@ -87,7 +88,7 @@ impl AttributeVotes {
     /// Returns the votes for the services and vectors of the kinds that `sources` have.
     fn list_details(
         frontier: &Frontier,
-        rows: &[SecretBits],
+        [rows, extensions]: [&[SecretBits]; 2],
         sources: &[OpenedSource],
         min_reporters: usize,
     ) -> Vec<Self> {
@@ -97,6 +98,9 @@ impl AttributeVotes {
                 sources[frontier.locate_source(position)].attributes.get_kinds().contains_flag(kind)
             };
             let positions: Vec<usize> = (0..frontier.nodes.len()).filter(has_kind).collect();
+            if kind == Kind::Flood && !positions.is_empty() {
+                details.push(Self::from_extensions(frontier, &positions, extensions));
+            }
             let Range { mut start, end } = kind.get_detail_bits();
             while start < end && !positions.is_empty() {
                 // A power of two needs no padding, but the linear merge takes rounds for each range.
@@ -108,6 +112,21 @@ impl AttributeVotes {
             }
         }
         details
+    }
+
+    /// Returns the votes for the vectors in the `extensions` of the nodes at `positions`.
+    fn from_extensions(frontier: &Frontier, positions: &[usize], extensions: &[SecretBits]) -> Self {
+        let bits = Attributes::EXTENSION_VECTOR_BITS;
+        let (cells_per_node, mask) = (bits.len().next_power_of_two(), create_mask(0..bits.len()));
+        let pack_rows = |words: &[u64], cells: &mut [u64]| {
+            let extensions: &[u16] = bytemuck::cast_slice(words);
+            for (&position, cell) in positions.iter().zip((0..).step_by(cells_per_node)) {
+                cells[cell / 64] |= (u64::from(extensions[position]) & mask) << (cell % 64);
+            }
+        };
+        let cell_count = positions.len() * cells_per_node;
+        let rows = extensions.iter().map(|it| it.map_components(cell_count, pack_rows)).collect();
+        Self { frontier: frontier.select_nodes(positions), bits, cells_per_node, rows }
     }
 
     /// `positions` has the index in `rows` of each node of `frontier`.
@@ -149,6 +168,9 @@ impl AttributeVotes {
             };
             builder.circuit.compare_count(&votes, min_reporters)
         };
+        if self.bits == Attributes::EXTENSION_VECTOR_BITS {
+            return builder.build_plan(&[is_reached]);
+        }
         let circuit = &mut builder.circuit;
         let measures = self.fill_measures(circuit, is_reached);
         let flags = match self.bits {
@@ -200,6 +222,8 @@ pub(super) struct SourceQuery {
     pub frontier: Frontier,
     /// Each member's word of attributes for each node.
     pub rows: Vec<SecretBits>,
+    /// Each member's 16 further bits of attributes for each node.
+    pub extensions: Vec<SecretBits>,
     /// Unless this is [`ALL_BITS`], the details of the released kinds follow in a second step.
     pub bits: Range<usize>,
     pub bands: Option<BandVotes>,
@@ -242,16 +266,20 @@ impl SourceQuery {
         min_reporters: usize,
         sources: &mut [OpenedSource],
     ) -> Result<(), MpcError> {
-        let Self { mut frontier, rows, bits, bands } = self;
+        let Self { mut frontier, rows, extensions, bits, bands } = self;
         frontier.apply_presence(backend, presence).await?;
         let mut votes = Vec::new();
         if !bits.is_empty() && !frontier.nodes.is_empty() {
             votes = AttributeVotes::list_measures(&frontier, &rows, bits.clone(), min_reporters);
+            if bits == ALL_BITS {
+                let positions = Vec::from_iter(0..frontier.nodes.len());
+                votes.push(AttributeVotes::from_extensions(&frontier, &positions, &extensions));
+            }
         }
         open_answers(backend, &votes, bands, min_reporters, sources).await?;
         if bits != ALL_BITS {
-            let details = AttributeVotes::list_details(&frontier, &rows, sources, min_reporters);
-            drop((votes, rows));
+            let details = AttributeVotes::list_details(&frontier, [&rows, &extensions], sources, min_reporters);
+            drop((votes, rows, extensions));
             open_answers(backend, &details, None, min_reporters, sources).await?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sodalis_sketch::{Activity, Findings, InvalidShard, Source};
+use sodalis_sketch::{Activity, Findings, FindingsFormat, InvalidShard, Source};
 
 use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, Name, Signature, Signed};
@@ -29,6 +29,10 @@ pub struct EpochResult {
     /// epoch of the scan window or the vote lifetime.
     #[serde(default)]
     pub window_gap_contributors: Vec<Name>,
+    /// The encoding of the findings that the signatures cover. Absent for version 1, and unless the
+    /// epoch is published.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub findings_format: Option<FindingsFormat>,
     pub sources: Vec<Source>,
     pub intermediate_prefixes: Vec<IpNet>,
     pub activity: Activity,
@@ -96,6 +100,7 @@ impl EpochResult {
             contributors,
             partial_contributors: list_members(Gap::Epoch),
             window_gap_contributors: list_members(Gap::Window),
+            findings_format: get_stated_format(entry.outcome.get_status(), findings.format),
             sources: findings.sources,
             intermediate_prefixes: findings.intermediate_prefixes,
             activity: findings.activity,
@@ -157,7 +162,12 @@ impl EpochResult {
                     }
                 }
             });
+        let format = self.findings_format.unwrap_or(FindingsFormat::Version1);
+        if self.findings_format != get_stated_format(self.status, format) {
+            return Err("findings_format must be absent for version 1 and unless published".into());
+        }
         let findings = Findings {
+            format,
             invalid_shards: invalid_shards.collect::<Result<_, _>>()?,
             sources: self.sources,
             intermediate_prefixes: self.intermediate_prefixes,
@@ -177,7 +187,7 @@ impl EpochResult {
                 manifest,
                 body_hash: compute_body_hash(body.insert(findings.encode_bytes())),
             },
-            status if findings != Findings::default() => {
+            status if findings != (Findings { format, ..Findings::default() }) => {
                 return Err(format!("a {status} result cannot have findings"));
             }
             Status::Withheld => Outcome::Withheld { manifest },
@@ -191,6 +201,10 @@ impl EpochResult {
         }
         Ok((entry, body))
     }
+}
+
+fn get_stated_format(status: Status, format: FindingsFormat) -> Option<FindingsFormat> {
+    (status == Status::Published && format != FindingsFormat::Version1).then_some(format)
 }
 
 fn get_start_time(epoch: Epoch, consortium: &Consortium) -> Timestamp {

@@ -17,7 +17,7 @@ use crate::hash::{Hasher, mix_bits};
 use crate::layout::{ActivityLayout, FamilyLayout};
 use crate::sketch::generate_table_seed;
 use crate::{
-    ActivityVotes, Attributes, Layout, Level, Parallelism, Port, Prefix, Report, Shard,
+    ActivityVotes, Attributes, Layout, Level, Parallelism, Prefix, Report, Shard,
     ShardLayout, Sketch, TableSeed, Vote,
 };
 pub use baseline::CountBaselines;
@@ -266,13 +266,16 @@ fn rank_ports(
     secrets: Option<&SecretLimits>,
 ) -> Ranking {
     let tie_hasher = secrets.map(SecretLimits::create_tie_hasher);
-    let create_candidate = |&(port, weight): &(Port, u64)| {
-        let cell = layout.locate_port(port)? as u64;
+    let create_candidate = |(cell, weight): (Option<usize>, u64)| {
+        let cell = cell? as u64;
         let hash = tie_hasher.map_or(mix_bits(cell), |hasher| hasher.hash_value(cell));
         let rank = Rank::new(weight.try_into().unwrap_or(u32::MAX), hash);
         Some(Candidate { hash, attributes: Attributes::default(), rank, cell: cell as u32 })
     };
-    let candidates = votes.probed_ports.iter().filter_map(create_candidate).collect();
+    let probed = votes.probed_ports.iter().map(|&(port, weight)| (layout.locate_port(port), weight));
+    let reflected =
+        votes.reflection_ports.iter().map(|&port| (layout.locate_reflection_port(port), u64::MAX));
+    let candidates = probed.chain(reflected).filter_map(create_candidate).collect();
     let (level, spare_count) = (Level::ALL[0], layout.count_spare_votes());
     let limit = Limit { secrets, shard, level, resource: Resource::Ports, spare_count };
     Ranking::new(

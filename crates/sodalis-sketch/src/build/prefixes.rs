@@ -7,7 +7,7 @@ use super::limit::{Limit, Resource};
 use super::partition::{Partition, RowVotes, hash_roots};
 use super::rank::Rank;
 use super::solver::Solver;
-use super::tables::{Row, write_presence_table, write_row_table};
+use super::tables::{Row, write_presence_table, write_role_table, write_row_table};
 use super::{FamilyContext, ShardCounts, set_bit};
 use crate::hash::Hasher;
 use crate::layout::FamilyLayout;
@@ -28,14 +28,15 @@ pub(super) fn write_shard(
     for &level in &layout.family.get_levels()[1..] {
         let mut candidates = builder.list_candidates(level, first_parent_row);
         first_parent_row = builder.rows.len();
+        let cell_count = builder.rows.len() << layout.child_bits;
+        let limit = builder.get_limit(level, Resource::Votes);
         if level.is_host() {
-            builder.set_votes(level, &candidates);
+            let limit = (limit, layout.host_capacity);
+            builder.add_hosts(level, Ranking::new(candidates, cell_count, limit, builder.max_rank));
         } else {
             builder.apply_parent_cut(&mut candidates);
-            let cell_count = builder.rows.len() << layout.child_bits;
-            let limit = (builder.get_limit(level, Resource::Votes), layout.source_vote_capacity);
-            let ranking = Ranking::new(candidates, cell_count, limit, builder.max_rank);
-            builder.add_level(level, ranking);
+            let limit = (limit, layout.source_vote_capacity);
+            builder.add_level(level, Ranking::new(candidates, cell_count, limit, builder.max_rank));
         }
     }
     builder.write_tables()
@@ -157,6 +158,15 @@ impl<'a> ShardBuilder<'a> {
         self.add_absent_rows(level, candidates[row_count..].iter().map(|it| it.hash).collect());
         self.counts.histograms.push((level, histogram));
         self.counts.overflow.dropped_vote_count += dropped_vote_count;
+    }
+
+    /// A host whose roles cannot be stored gets no vote, because they would read as noise.
+    fn add_hosts(&mut self, level: Level, ranking: Ranking) {
+        let Ranking { candidates: mut hosts, histogram, dropped_vote_count, .. } = ranking;
+        let count = write_role_table(self.layout.roles, &mut hosts, self.key_hasher, self.bytes);
+        self.set_votes(level, &hosts[..count]);
+        self.counts.histograms.push((level, histogram));
+        self.counts.overflow.dropped_vote_count += dropped_vote_count + hosts.len() - count;
     }
 
     /// Without its row a source keeps its vote, and any other prefix loses it.

@@ -1,7 +1,9 @@
 //! Solves a shard's retrieval tables.
 
+use super::candidates::Candidate;
 use super::rank::Rank;
 use super::solver::Solver;
+use crate::hash::Hasher;
 use crate::layout::{FamilyLayout, Plane, RowField};
 use crate::ribbon::get_fingerprint;
 use crate::{Attributes, Prefix};
@@ -28,16 +30,21 @@ pub(super) fn write_row_table(
         return;
     }
     let get_children = |row: &Row| u16::from_le_bytes([row.children[0], row.children[1]]);
-    let get_attributes = |row: &Row| row.attributes.to_bits();
+    // The lowest 16 bits are left for another field.
+    let get_attributes = |row: &Row| row.attributes.to_bits() << 16;
+    let write_attributes = |shard: &mut [u8], [word, extension]: [Plane; 2], slots: &[u128]| {
+        write_plane(shard, word, slots, |slot| ((slot >> 16) as u64).to_le_bytes());
+        write_plane(shard, extension, slots, |slot| ((slot >> 80) as u16).to_le_bytes());
+    };
     let get_error = |row: &Row| get_fingerprint(row.key);
     // The fields that fit one word are solved together.
     match *table {
-        [(RowField::Children, children), (RowField::Attributes, attributes)] => {
+        [(RowField::Children, children), (RowField::Attributes, attributes), (_, extension)] => {
             let encode =
-                |row: &&Row| u128::from(get_attributes(row)) << 64 | u128::from(get_children(row));
+                |row: &&Row| get_attributes(row) | u128::from(get_children(row));
             let slots = solver.solve_words(rows.iter().map(encode).collect());
             write_plane(shard, children, &slots, |slot| (slot as u16).to_le_bytes());
-            write_plane(shard, attributes, &slots, |slot| ((slot >> 64) as u64).to_le_bytes());
+            write_attributes(shard, [attributes, extension], &slots);
         }
         [(RowField::Children, children), (RowField::FingerprintError, errors)] => {
             let encode =
@@ -46,7 +53,7 @@ pub(super) fn write_row_table(
             write_plane(shard, children, &slots, |slot| (slot as u16).to_le_bytes());
             write_plane(shard, errors, &slots, |slot| [(slot >> 16) as u8]);
         }
-        [(_, children), (_, attributes), (_, errors)] => {
+        [(_, children), (_, attributes), (_, extension), (_, errors)] => {
             let [low_halves, high_halves] = [0, 1].map(|index| {
                 let encode = |row: &&Row| u128::from_le_bytes(row.children.as_chunks().0[index]);
                 solver.solve_words(rows.iter().map(encode).collect())
@@ -56,9 +63,9 @@ pub(super) fn write_row_table(
                 bytemuck::cast([low.to_le_bytes(), high.to_le_bytes()])
             });
             let encode =
-                |row: &&Row| u128::from(get_attributes(row)) << 64 | u128::from(get_error(row));
+                |row: &&Row| get_attributes(row) | u128::from(get_error(row));
             let slots = solver.solve_words(rows.iter().map(encode).collect());
-            write_plane(shard, attributes, &slots, |slot| ((slot >> 64) as u64).to_le_bytes());
+            write_attributes(shard, [attributes, extension], &slots);
             write_plane(shard, errors, &slots, |slot| [slot as u8]);
         }
         _ => unreachable!("no table has other fields"),
@@ -75,6 +82,28 @@ fn write_plane<V: Copy, const SIZE: usize>(
     for (bytes, &slot) in shard[plane.get_range()].as_chunks_mut().0.iter_mut().zip(slots) {
         *bytes = encode(slot);
     }
+}
+
+/// Stores the roles of the `hosts` that fit. Moves those to the front, and returns their number.
+pub(super) fn write_role_table(
+    plane: Plane,
+    hosts: &mut [Candidate],
+    key_hasher: Hasher,
+    shard: &mut [u8],
+) -> usize {
+    if hosts.is_empty() {
+        return 0;
+    }
+    let mut solver = Solver::new(plane.slot_count);
+    let get_key = |host: &Candidate| key_hasher.hash_value(host.hash);
+    let stored_count = solver.insert_heaviest(hosts, get_key, Candidate::get_sort_key);
+    let get_roles = |host: &Candidate| host.attributes.get_roles().to_bits() as u32;
+    let slots = solver.solve_words(hosts[..stored_count].iter().map(get_roles).collect());
+    let (first_half, second_half) = slots.split_at(plane.slot_count / 2);
+    for ((byte, low), high) in shard[plane.get_range()].iter_mut().zip(first_half).zip(second_half) {
+        *byte = (high << 4 | low) as u8;
+    }
+    stored_count
 }
 
 /// Stores 0 for `absent_keys` and 1 for the sources among `rows`. Returns the number of rows that

@@ -6,22 +6,30 @@
 
 use serde::de::DeserializeOwned;
 
-use super::encoding::VERSION;
-use super::{Findings, FindingsError, InvalidShard};
-use crate::activity::SummaryWords;
-use crate::{Level, Protocol};
+use super::version2::{Trailer, get_offset_size};
+use super::{Findings, FindingsError, FindingsFormat};
+use crate::Level;
+
+const VERSION: u8 = FindingsFormat::Version2 as u8;
 
 /// The consecutive indices that are sorted at once, in a bitmap of 64 words.
 const WINDOW_LENGTH: usize = 64 * 64;
 
-/// The fields of [`Columns`](super::encoding::Columns) after `sources`.
-type Trailer = (Vec<(Protocol, u16)>, SummaryWords, bool, Vec<InvalidShard>);
+/// The merged columns that follow the order of the sources, without their lengths.
+#[derive(Default)]
+struct SourceColumns {
+    source_bytes: Vec<u8>,
+    host_offsets: Vec<u8>,
+    host_roles: Vec<u8>,
+}
 
 /// The unread part of one shard.
 struct ShardCursor<'a> {
     /// For each level, the number of prefixes and their encoded deltas.
     index_deltas: [(usize, &'a [u8]); Level::ALL.len()],
     source_bytes: &'a [u8],
+    host_offsets: &'a [u8],
+    host_roles: &'a [u8],
     /// The shard's first unmerged prefix at the current level.
     next_index: Option<u64>,
 }
@@ -30,35 +38,34 @@ impl Findings {
     /// Returns the encoding of [`Findings::merge_shards`], without expanding the findings.
     /// `shards` are distinct, and in any order.
     pub fn merge_encoded(shards: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, FindingsError> {
-        let (mut cursors, mut merged) = (Vec::new(), Trailer::default());
+        let (mut cursors, mut trailer) = (Vec::new(), Trailer::default());
         for shard in shards {
-            let (cursor, (ports, summary, truncated, invalid_shards)) =
-                split_shard(shard.as_ref())?;
+            let (cursor, shard_trailer) = split_shard(shard.as_ref())?;
             cursors.push(cursor);
-            merged.0.extend(ports);
-            merged.1.iter_mut().zip(summary).for_each(|(merged, word)| *merged |= word);
-            merged.2 |= truncated;
-            merged.3.extend(invalid_shards);
+            trailer.add_shard(shard_trailer);
         }
-        merged.3.sort();
 
         let mut body = Vec::with_capacity(shards.iter().map(|bytes| bytes.as_ref().len()).sum());
-        let mut source_bytes =
-            Vec::with_capacity(cursors.iter().map(|it| it.source_bytes.len()).sum());
+        let mut columns = SourceColumns::default();
+        columns.source_bytes.reserve(cursors.iter().map(|it| it.source_bytes.len()).sum());
         let mut source_count = 0;
         body.push(VERSION);
         for level in Level::ALL {
             let prefix_count = cursors.iter().map(|it| it.index_deltas[level as usize].0).sum();
             append_integer(&mut body, prefix_count as u64);
-            let index = merge_level(&mut cursors, level, &mut body, &mut source_bytes)?;
+            let index = merge_level(&mut cursors, level, &mut body, &mut columns)?;
             if index != prefix_count {
                 return Err(FindingsError::Unordered { field: "index_deltas", index });
             }
             source_count += if level.is_source() { prefix_count } else { 0 };
         }
         append_integer(&mut body, source_count as u64);
-        body.extend_from_slice(&source_bytes);
-        Ok(postcard::to_extend(&merged, body)?)
+        body.extend_from_slice(&columns.source_bytes);
+        for column in [columns.host_offsets, columns.host_roles] {
+            append_integer(&mut body, column.len() as u64);
+            body.extend_from_slice(&column);
+        }
+        Ok(postcard::to_extend(&trailer, body)?)
     }
 }
 
@@ -73,16 +80,18 @@ fn split_shard(mut bytes: &[u8]) -> Result<(ShardCursor<'_>, Trailer), FindingsE
         *column = (prefix_count, take_integers(&mut bytes, prefix_count)?);
     }
     let source_count: usize = take_value(&mut bytes)?;
-    let source_bytes = take_integers(&mut bytes, source_count.saturating_mul(2))?;
-    Ok((ShardCursor { index_deltas, source_bytes, next_index: None }, postcard::from_bytes(bytes)?))
+    let source_bytes = take_integers(&mut bytes, source_count.saturating_mul(3))?;
+    let (host_offsets, host_roles, trailer) = postcard::from_bytes(bytes)?;
+    let next_index = None;
+    Ok((ShardCursor { index_deltas, source_bytes, host_offsets, host_roles, next_index }, trailer))
 }
 
-/// Appends the prefixes of `level` to `body` and `source_bytes`. Returns the number of distinct ones.
+/// Appends the prefixes of `level` to `body` and `columns`. Returns the number of distinct ones.
 fn merge_level(
     cursors: &mut [ShardCursor<'_>],
     level: Level,
     body: &mut Vec<u8>,
-    source_bytes: &mut Vec<u8>,
+    columns: &mut SourceColumns,
 ) -> Result<usize, FindingsError> {
     for cursor in cursors.iter_mut() {
         cursor.advance_index(level, 0)?;
@@ -109,15 +118,7 @@ fn merge_level(
                 append_integer(body, index - previous_index);
                 (previous_index, prefix_count) = (index, prefix_count + 1);
                 if level.is_source() {
-                    let input = &mut cursors[cursor_indices[offset] as usize].source_bytes;
-                    match **input {
-                        // A source without detail.
-                        [band, bits, ..] if band | bits < 0x80 => {
-                            source_bytes.extend_from_slice(&[band, bits]);
-                            *input = &input[2..];
-                        }
-                        _ => source_bytes.extend_from_slice(take_integers(input, 2)?),
-                    }
+                    cursors[cursor_indices[offset] as usize].move_source(level, columns)?;
                 }
             }
         }
@@ -126,6 +127,26 @@ fn merge_level(
 }
 
 impl ShardCursor<'_> {
+    /// Moves the next source, whose level is `level`, and its hosts to `columns`.
+    #[inline]
+    fn move_source(&mut self, level: Level, columns: &mut SourceColumns) -> postcard::Result<()> {
+        // In an outbreak, most sources have neither attributes nor hosts.
+        if let [band @ ..0x80, bits @ ..0x80, 0, ref remaining @ ..] = *self.source_bytes {
+            columns.source_bytes.extend_from_slice(&[band, bits, 0]);
+            self.source_bytes = remaining;
+            return Ok(());
+        }
+        columns.source_bytes.extend_from_slice(take_integers(&mut self.source_bytes, 2)?);
+        let host_count = take_value::<u32>(&mut self.source_bytes)? as usize;
+        append_integer(&mut columns.source_bytes, host_count as u64);
+        let offsets = self.host_offsets.split_off(..host_count * get_offset_size(level));
+        let (offsets, roles) = (offsets.zip(self.host_roles.split_off(..host_count)))
+            .ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        columns.host_offsets.extend_from_slice(offsets);
+        columns.host_roles.extend_from_slice(roles);
+        Ok(())
+    }
+
     #[inline]
     fn advance_index(&mut self, level: Level, index: u64) -> Result<(), postcard::Error> {
         let deltas = &mut self.index_deltas[level as usize].1;
@@ -181,17 +202,23 @@ fn append_integer(bytes: &mut Vec<u8>, mut value: u64) {
 
 #[cfg(test)]
 mod tests {
-    use super::super::encoding::Columns;
+    use super::super::version2::Columns;
     use super::*;
 
-    /// Encodes `indices` at every level, each source with attributes of its own.
+    /// Encodes `indices` at every level, each source with attributes and hosts of its own.
     fn encode_indices(indices: impl Iterator<Item = u64> + Clone) -> Vec<u8> {
         let mut columns = Columns::default();
         for level in Level::ALL {
             let mut previous_index = 0;
             for index in indices.clone() {
                 columns.index_deltas[level as usize].push(index - previous_index);
-                columns.sources.extend(level.is_source().then_some((level as u16, index.into())));
+                if level.is_source() {
+                    let host_count = index as usize % 3;
+                    columns.sources.push((level as u16, index.into(), host_count as u32));
+                    let offset_count = host_count * get_offset_size(level);
+                    columns.host_offsets.extend(vec![index as u8; offset_count]);
+                    columns.host_roles.extend(vec![index as u8 % 8; host_count]);
+                }
                 previous_index = index;
             }
         }

@@ -2,11 +2,13 @@
 
 mod encoded_merge;
 mod encoding;
+mod version1;
+mod version2;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Attributes, FlagSet, Kind, Measure, Prefix, Service, Vector};
+use crate::{Activity, Attributes, FlagSet, Kind, Measure, Prefix, Role, Service, Vector};
 
 /// An IPv4 /24 or IPv6 /48 that at least `min_reporters` members reported. So many members also
 /// reported each kind, host, service, vector and level; a level of 0 means that none qualifies.
@@ -19,6 +21,9 @@ pub struct Source {
     pub kinds: FlagSet<Kind>,
     /// IPv4 /32s or IPv6 /64s, in ascending order.
     pub hosts: Vec<IpNet>,
+    /// The roles of each of `hosts`. Empty in [`FindingsFormat::Version1`].
+    #[serde(default)]
+    pub host_roles: Vec<FlagSet<Role>>,
     pub services: FlagSet<Service>,
     pub vectors: FlagSet<Vector>,
     /// 0 if and only if fewer than `min_reporters` members had room for the source's row.
@@ -36,6 +41,7 @@ impl Source {
             min_members,
             kinds: attributes.get_kinds(),
             hosts: Vec::new(),
+            host_roles: Vec::new(),
             services: attributes.get_services(),
             vectors: attributes.get_vectors(),
             min_packets: attributes.get_measure(Measure::Packets),
@@ -43,6 +49,32 @@ impl Source {
             min_ports: attributes.get_measure(Measure::Ports),
             min_flooded_destinations: attributes.get_measure(Measure::FloodedDestinations),
         }
+    }
+
+    /// Appends `host`, which must follow all earlier hosts.
+    pub fn add_host(&mut self, host: IpNet, roles: FlagSet<Role>) {
+        self.hosts.push(host);
+        self.host_roles.push(roles);
+    }
+
+    /// Appends `hosts`, each with all roles that the kinds and vectors of `self` imply.
+    #[must_use]
+    pub fn with_hosts(mut self, hosts: impl IntoIterator<Item = IpNet>) -> Self {
+        let roles = self.get_attributes().get_roles();
+        hosts.into_iter().for_each(|host| self.add_host(host, roles));
+        self
+    }
+
+    /// Returns each host with its roles, which are `None` in [`FindingsFormat::Version1`].
+    pub fn list_hosts(&self) -> impl Iterator<Item = (IpNet, Option<FlagSet<Role>>)> {
+        self.hosts.iter().enumerate().map(|(index, &host)| (host, self.host_roles.get(index).copied()))
+    }
+
+    /// Returns a copy that has only the hosts for which `is_selected` holds.
+    pub fn select_hosts(&self, is_selected: impl Fn(IpNet) -> bool) -> Self {
+        let (hosts, roles): (_, Vec<_>) =
+            self.list_hosts().filter(|&(host, _)| is_selected(host)).unzip();
+        Self { hosts, host_roles: roles.into_iter().flatten().collect(), ..*self }
     }
 
     fn get_measures(&self) -> impl Iterator<Item = (Measure, u64)> {
@@ -64,8 +96,12 @@ impl Source {
             })
     }
 
-    fn validate_fields(&self) -> Result<(), FindingsError> {
+    fn validate_fields(&self, format: FindingsFormat) -> Result<(), FindingsError> {
         let prefix = self.prefix;
+        let expected = if format == FindingsFormat::Version1 { 0 } else { self.hosts.len() };
+        if self.host_roles.len() != expected {
+            return Err(FindingsError::RoleCount { prefix, actual: self.host_roles.len(), expected });
+        }
         check_prefix("sources", prefix, |source| source.level.is_source())?;
         check_order("hosts", &self.hosts, |&host| host)?;
         for &host in &self.hosts {
@@ -110,9 +146,38 @@ pub struct InvalidShard {
     pub shard: usize,
 }
 
+/// The encoding whose hash the groups signed. Its number is the first byte of the encoded findings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub enum FindingsFormat {
+    /// It has no host roles and no reflection ports, and its last vector is [`Vector::Gre`].
+    Version1 = 1,
+    #[default]
+    Version2 = 2,
+}
+
+impl From<FindingsFormat> for u8 {
+    fn from(format: FindingsFormat) -> Self {
+        format as u8
+    }
+}
+
+impl TryFrom<u8> for FindingsFormat {
+    type Error = FindingsError;
+
+    fn try_from(version: u8) -> Result<Self, FindingsError> {
+        match version {
+            1 => Ok(Self::Version1),
+            2 => Ok(Self::Version2),
+            _ => Err(FindingsError::UnknownVersion(version)),
+        }
+    }
+}
+
 /// The result of one shard or of a whole epoch. Every list is in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
+    pub format: FindingsFormat,
     pub sources: Vec<Source>,
     /// The opened prefixes that are neither sources nor hosts.
     pub intermediate_prefixes: Vec<IpNet>,
@@ -131,9 +196,13 @@ pub enum FindingsError {
     InvalidPrefix { field: &'static str, prefix: IpNet },
     #[error("source {prefix} has {value} for {measure:?}, which is not a level")]
     InvalidLevel { prefix: IpNet, measure: Measure, value: u64 },
+    #[error("source {prefix} has {actual} elements in host_roles, expected {expected}")]
+    RoleCount { prefix: IpNet, actual: usize, expected: usize },
+    #[error("findings of format version 1 cannot have reflection ports or a vector after gre")]
+    UnsupportedInVersion1,
     #[error("activity has an unordered or repeated flood, or a value that is not a level")]
     InvalidActivity,
-    #[error("the findings have format version {0}, expected {expected}", expected = encoding::VERSION)]
+    #[error("the findings have format version {0}, expected 1 or 2")]
     UnknownVersion(u8),
     #[error("the encoded findings are malformed: {0}")]
     Malformed(#[from] postcard::Error),
@@ -153,7 +222,7 @@ impl Findings {
     /// Checks that `self` is canonical, so that no other valid value has the same encoding.
     pub fn validate_fields(&self) -> Result<(), FindingsError> {
         check_order("sources", &self.sources, |source| source.prefix)?;
-        self.sources.iter().try_for_each(Source::validate_fields)?;
+        self.sources.iter().try_for_each(|source| source.validate_fields(self.format))?;
         check_order("intermediate_prefixes", &self.intermediate_prefixes, |&prefix| prefix)?;
         for &network in &self.intermediate_prefixes {
             check_prefix("intermediate_prefixes", network, |prefix| {
@@ -163,12 +232,17 @@ impl Findings {
         check_order("invalid_shards", &self.invalid_shards, |&shard| shard)?;
         let activity = &self.activity;
         check_order("probed_ports", &activity.probed_ports, |&port| port)?;
-        if Activity::from_summary(
-            activity.to_votes().encode_summary(),
-            activity.probed_ports.clone(),
-        ) != *activity
-        {
+        check_order("reflection_ports", &activity.reflection_ports, |&port| port)?;
+        let canonical = Activity {
+            probed_ports: activity.probed_ports.clone(),
+            reflection_ports: activity.reflection_ports.clone(),
+            ..Activity::from_summary(activity.to_votes().encode_summary())
+        };
+        if canonical != *activity {
             return Err(FindingsError::InvalidActivity);
+        }
+        if self.format == FindingsFormat::Version1 && !version1::can_encode(self) {
+            return Err(FindingsError::UnsupportedInVersion1);
         }
         Ok(())
     }

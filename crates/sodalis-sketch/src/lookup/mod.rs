@@ -83,7 +83,7 @@ impl Lookup {
     }
 
     fn count_value_bits(&self) -> usize {
-        if self.first_bit.is_some() { 8 } else { self.plane.slot_bits }
+        if self.first_bit.is_some() || self.field == RowField::Roles { 8 } else { self.plane.slot_bits }
     }
 
     /// Returns the same look-up with buffers of its own, for another thread.
@@ -111,8 +111,8 @@ impl Lookup {
         let (hasher, slot_count, slot_bits) =
             (Hasher::from_seed(table_seed), self.plane.slot_count, self.count_value_bits());
         let (range, hashes) = (self.plane.get_range(), &self.hashes);
-        self.buffers
-            .resize_with(components.len(), || SecretBuffer::new_zeroed(range.len() / 8 + 1));
+        let word_count = range.len().max(slot_count * slot_bits / 8) / 8 + 1;
+        self.buffers.resize_with(components.len(), || SecretBuffer::new_zeroed(word_count));
         let mut tables: Vec<&[u8]> = Vec::new();
         for (component, buffer) in components.iter().zip(&mut self.buffers) {
             if let Some(first_bit) = self.first_bit {
@@ -120,6 +120,11 @@ impl Lookup {
                 component.read_bytes(range.start, bytemuck::cast_slice_mut(slots));
                 narrow_slots(slots, first_bit);
                 tables.push(bytemuck::cast_slice(buffer));
+            } else if self.field == RowField::Roles {
+                let slots = &mut bytemuck::cast_slice_mut(buffer)[..slot_count];
+                component.read_bytes(range.start, &mut slots[..range.len()]);
+                unpack_nibbles(slots);
+                tables.push(slots);
             } else if slot_bits == 1 {
                 let scratch = bytemuck::cast_slice_mut(buffer);
                 component.read_bytes(range.start, &mut scratch[..range.len()]);
@@ -170,6 +175,16 @@ fn narrow_slots(slots: &mut [u64], first_bit: usize) {
     for index in 0..slots.len() / 8 {
         let bytes = slots.as_chunks::<8>().0[index].map(|slot| (slot >> first_bit) as u8);
         slots[index] = u64::from_ne_bytes(bytes);
+    }
+}
+
+/// Expands the four-bit slots in the first half of `slots` to one byte each. The low nibbles are the
+/// first half of the table, and the high nibbles the second.
+#[inline(always)]
+fn unpack_nibbles(slots: &mut [u8]) {
+    let (first_half, second_half) = slots.split_at_mut(slots.len() / 2);
+    for (low, high) in first_half.iter_mut().zip(second_half) {
+        (*low, *high) = (*low & 0xf, *low >> 4);
     }
 }
 
