@@ -76,12 +76,18 @@ impl Evidence {
         Self {
             kinds: roles.iter_flags().map(get_kind).collect(),
             vectors: match vectors.filter(|it| roles.contains_flag(it.get_role())).collect() {
-                vectors if has_reflection(vectors) || !roles.contains_flag(Role::Reflector) => vectors,
+                vectors if has_reflection(vectors) || !roles.contains_flag(Role::Reflector) => {
+                    vectors
+                }
                 // The members named different reflection vectors. With only its direct vectors,
                 // this reflector would be blocked.
                 _ => FlagSet::default(),
             },
-            services: if roles.contains_flag(Role::Scanner) { self.services } else { FlagSet::default() },
+            services: if roles.contains_flag(Role::Scanner) {
+                self.services
+            } else {
+                FlagSet::default()
+            },
             ..self
         }
     }
@@ -120,4 +126,42 @@ fn has_reflection(vectors: FlagSet<Vector>) -> bool {
 /// Returns the names of `flags`, separated by spaces.
 fn join_names<F: Flag>(flags: FlagSet<F>) -> String {
     Vec::from_iter(flags.iter_flags().map(F::get_name)).join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_sketch::Attributes;
+
+    use super::*;
+
+    /// Returns the action and the flags of a host with `roles`, in a /24 that scans Telnet and sends
+    /// floods of `vectors`.
+    fn describe_host(vectors: &[Vector], roles: &[Role]) -> (Action, String) {
+        let attributes = (Attributes::default().with_kind(Kind::Scan).with_kind(Kind::Flood))
+            .with_services([Service::Telnet].into_iter().collect())
+            .with_vectors(vectors.iter().copied().collect());
+        let mut source = Source::new("11.0.0.0/24".parse().unwrap(), 3, attributes);
+        source.add_host("11.0.0.1/32".parse().unwrap(), roles.iter().copied().collect());
+        let (_, evidence) = Evidence::list_hosts(&source).next().unwrap();
+        (evidence.get_action(), evidence.format_flags())
+    }
+
+    #[test]
+    fn host_has_only_the_evidence_of_its_own_roles() {
+        for (roles, action, flags) in [
+            (&[Role::Scanner][..], Action::Block, "telnet scan"),
+            (&[Role::Flooder], Action::Block, "syn flood"),
+            (&[Role::Reflector], Action::RateLimit, "ntp flood"),
+            (&[Role::Scanner, Role::Flooder], Action::Block, "telnet syn scan flood"),
+            (&[], Action::Monitor, ""),
+        ] {
+            assert_eq!(describe_host(&[Vector::Syn, Vector::Ntp], roles), (action, flags.into()));
+        }
+    }
+
+    #[test]
+    fn reflector_without_an_agreed_vector_is_not_blocked() {
+        let (action, _) = describe_host(&[Vector::Syn], &[Role::Flooder, Role::Reflector]);
+        assert_eq!(action, Action::Monitor);
+    }
 }

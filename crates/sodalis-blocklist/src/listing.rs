@@ -61,9 +61,8 @@ impl Listings {
         let mut previous =
             previous.into_iter().filter(|old| old.last_epoch >= first_unexpired_epoch).peekable();
         for source in sources {
-            let evidence = Evidence::from(source);
-            let prefixes = settings.include_prefixes.then_some(&source.prefix).into_iter();
-            for &prefix in prefixes.chain(&source.hosts) {
+            let whole = settings.include_prefixes.then(|| (source.prefix, Evidence::from(source)));
+            for (prefix, evidence) in whole.into_iter().chain(Evidence::list_hosts(source)) {
                 let mut first_epoch = epoch;
                 while let Some(old) = previous.next_if(|old| old.prefix <= prefix) {
                     if old.prefix == prefix && old.evidence.min_members >= settings.min_members {
@@ -171,12 +170,12 @@ mod tests {
 
     proptest! {
         #[test]
-        fn listings_depend_only_on_the_unexpired_epochs(epochs: [[Option<(u64, u64, u8)>; 3]; 12]) {
-            let create_source = |(source, index): (Option<(u64, u64, u8)>, u8)| {
+        fn listings_depend_only_on_the_unexpired_epochs(epochs: [[Option<(u128, u128, u8)>; 3]; 12]) {
+            let create_source = |(source, index): (Option<(u128, u128, u8)>, u8)| {
                 let (bits, mask, host) = source?;
                 let prefix = IpNet::new_assert([11, 0, index, 0].into(), 24);
                 let hosts = vec![IpNet::new_assert([11, 0, index, host % 2].into(), 32)];
-                Some(Source { hosts, ..Source::new(prefix, 3, Attributes::from_bits(bits & mask)) })
+                Some(Source::new(prefix, 3, Attributes::from_bits(bits & mask)).with_hosts(hosts))
             };
             let results =
                 epochs.map(|sources| sources.into_iter().zip(0..).filter_map(create_source).collect());

@@ -28,7 +28,7 @@ fn create_report(source_count: u64) -> Report {
         report.add_host(
             Ipv4Addr::from_bits(address as u32).into(),
             weight,
-            Attributes::from_bits(random),
+            Attributes::from_bits(random.into()),
         );
     }
     report

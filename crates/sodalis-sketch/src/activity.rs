@@ -128,7 +128,9 @@ fn get_rate_thermometer(vector: Vector) -> (usize, Thermometer) {
     let thresholds = &[1, 100_000, 1_000_000, 10_000_000, 100_000_000];
     match vector.get_index() {
         index @ ..16 => (index / 8, Thermometer { shift: index % 8 * 8, thresholds }),
-        index @ 16..19 => (2, Thermometer { shift: 44 + (index - 16) * thresholds.len(), thresholds }),
+        index @ 16..19 => {
+            (2, Thermometer { shift: 44 + (index - 16) * thresholds.len(), thresholds })
+        }
         index => (3, Thermometer { shift: (index - 19) * BITS_PER_VECTOR, thresholds }),
     }
 }
@@ -210,8 +212,7 @@ impl Activity {
             probed_ports: Vec::new(),
             reflection_ports: Vec::new(),
             floods: floods.filter(|flood| flood.min_packets_per_second > 0).collect(),
-            spoofed_floods: Vector::ALL.iter().copied().filter(is_spoofed)
-                .collect(),
+            spoofed_floods: Vector::ALL.iter().copied().filter(is_spoofed).collect(),
             min_flooded_destinations: FLOODED_DESTINATIONS.decode_value(words[2]),
             min_probed_ports: PROBED_PORTS.decode_value(words[2]),
             min_probed_addresses: PROBED_ADDRESSES.decode_value(words[2]),

@@ -341,7 +341,8 @@ impl FamilyLayout {
 
     pub(crate) fn get_plane(&self, level: Level, field: RowField) -> Plane {
         let table = self.tables[self.get_table_index(level)].iter().copied();
-        let mut planes = table.chain([(RowField::Presence, self.presence), (RowField::Roles, self.roles)]);
+        let mut planes =
+            table.chain([(RowField::Presence, self.presence), (RowField::Roles, self.roles)]);
         planes.find(|&(other, _)| other == field).expect("the level's rows have the field").1
     }
 }

@@ -34,7 +34,8 @@ pub use build::{
 pub use density::DensityCheck;
 pub use descriptor::{Commitment, ShardDescriptor, ShardInput, ShardPosition};
 pub use findings::{
-    Findings, FindingsError, FindingsFormat, InvalidShard, Source, get_member_band, list_upper_bands,
+    Findings, FindingsError, FindingsFormat, InvalidShard, Source, get_member_band,
+    list_upper_bands,
 };
 pub use flags::{Flag, FlagSet};
 pub use layout::{ActivityLayout, FamilyLayout, Layout, RowField, ShardLayout};

@@ -53,6 +53,10 @@ pub fn write_flowspec_routes(
                 }
                 ReflectedTraffic::Fragments => "fragment is_fragment;".to_owned(),
                 ReflectedTraffic::TcpSynAck => format!("{protocol} = 6; tcp flags 0x12/0x12;"),
+                ReflectedTraffic::TcpReset => format!("{protocol} = 6; tcp flags 0x4/0x4;"),
+                ReflectedTraffic::Icmp if version == IpVersion::V4 => format!("{protocol} = 1;"),
+                ReflectedTraffic::Icmp => format!("{protocol} = 58;"),
+                ReflectedTraffic::Udp => format!("{protocol} = 17;"),
             };
             for entry in version.list_reflectors(blocklist, vector) {
                 let prefix = entry.prefix;

@@ -84,6 +84,10 @@ enum ReflectedTraffic {
     /// Fragments other than the first, of any protocol.
     Fragments,
     TcpSynAck,
+    TcpReset,
+    Icmp,
+    /// UDP from any source port.
+    Udp,
 }
 
 static REFLECTED_TRAFFIC: LazyLock<Vec<(Vector, ReflectedTraffic)>> = LazyLock::new(|| {
@@ -95,6 +99,9 @@ static REFLECTED_TRAFFIC: LazyLock<Vec<(Vector, ReflectedTraffic)>> = LazyLock::
         // Most exporters report a fragment as UDP with both ports 0, so such packets count as one.
         (Vector::Fragment, ReflectedTraffic::UdpSourcePort(0)),
         (Vector::SynAck, ReflectedTraffic::TcpSynAck),
+        (Vector::TcpReply, ReflectedTraffic::TcpReset),
+        (Vector::IcmpReply, ReflectedTraffic::Icmp),
+        (Vector::UdpReflection, ReflectedTraffic::Udp),
     ];
     by_port.chain(others).collect()
 });

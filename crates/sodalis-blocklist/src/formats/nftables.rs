@@ -46,6 +46,11 @@ pub fn write_script(
                     (format!("port_{port}"), format!("udp sport {port}"))
                 }
                 ReflectedTraffic::Fragments => ("fragment".into(), fragment_match.into()),
+                ReflectedTraffic::TcpReset => ("tcp_reply".into(), "tcp flags & rst == rst".into()),
+                ReflectedTraffic::Icmp => {
+                    ("icmp_reply".into(), "meta l4proto { icmp, ipv6-icmp }".into())
+                }
+                ReflectedTraffic::Udp => ("udp".into(), "meta l4proto udp".into()),
                 ReflectedTraffic::TcpSynAck => {
                     ("syn_ack".into(), "tcp flags & (syn | ack) == syn | ack".into())
                 }

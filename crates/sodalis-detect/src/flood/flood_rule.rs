@@ -392,7 +392,9 @@ impl FloodRule<'_> {
         output: &mut Output,
     ) {
         let find_vector = |prefix: Prefix| {
-            direct_sources.get(&prefix.index).filter(|_| prefix.level.is_source()).copied()
+            let source =
+                (prefix.level >= F::SOURCE_LEVEL).then(|| prefix.get_ancestor(F::SOURCE_LEVEL));
+            direct_sources.get(&source?.index).copied()
         };
         let own_bits = Attributes::default().with_vectors([self.vector].into_iter().collect());
         for vote in votes {

@@ -133,6 +133,8 @@ impl<F: AddressFamily> Voter<F> {
             }
             let attributes = self.describe_source(source, total, group, rows, output);
             self.votes.push(PrefixVote::new(source, total.count, attributes));
+            let rule_attributes = (Attributes::default().with_kinds(attributes.get_kinds()))
+                .with_vectors(attributes.get_vectors());
             for (level, shift, depth) in
                 [(subnet_level, F::LEVEL_BITS, Depth::Subnet), (host_level, 0, Depth::Host)]
             {
@@ -140,11 +142,7 @@ impl<F: AddressFamily> Voter<F> {
                     let total = Total::sum_tallies(group);
                     if self.is_reported(total) && is_hostile(group) {
                         let prefix = Prefix { level, index };
-                        self.votes.push(PrefixVote::new(
-                            prefix,
-                            total.count,
-                            Attributes::default(),
-                        ));
+                        self.votes.push(PrefixVote::new(prefix, total.count, rule_attributes));
                     }
                 }
             }

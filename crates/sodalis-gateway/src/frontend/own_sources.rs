@@ -85,8 +85,8 @@ impl OwnSources {
                 tracing::warn!(epoch = epoch.0, kinds = ?source.kinds, "own prefix {prefix} is released");
                 self.prefix_gauges.get_or_create(&[("prefix", prefix.to_string())]).set(1);
             }
-            let hosts = Vec::from_iter((prefix != source.prefix).then_some(prefix));
-            recent.insert(prefix, OwnSource { epoch, source: Source { hosts, ..*source } });
+            let source = source.select_hosts(|host| host == prefix);
+            recent.insert(prefix, OwnSource { epoch, source });
         }
         self.count_gauge.set(last_epochs.len() as i64);
     }

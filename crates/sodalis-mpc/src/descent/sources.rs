@@ -115,7 +115,11 @@ impl AttributeVotes {
     }
 
     /// Returns the votes for the vectors in the `extensions` of the nodes at `positions`.
-    fn from_extensions(frontier: &Frontier, positions: &[usize], extensions: &[SecretBits]) -> Self {
+    fn from_extensions(
+        frontier: &Frontier,
+        positions: &[usize],
+        extensions: &[SecretBits],
+    ) -> Self {
         let bits = Attributes::EXTENSION_VECTOR_BITS;
         let (cells_per_node, mask) = (bits.len().next_power_of_two(), create_mask(0..bits.len()));
         let pack_rows = |words: &[u64], cells: &mut [u64]| {
@@ -278,7 +282,12 @@ impl SourceQuery {
         }
         open_answers(backend, &votes, bands, min_reporters, sources).await?;
         if bits != ALL_BITS {
-            let details = AttributeVotes::list_details(&frontier, [&rows, &extensions], sources, min_reporters);
+            let details = AttributeVotes::list_details(
+                &frontier,
+                [&rows, &extensions],
+                sources,
+                min_reporters,
+            );
             drop((votes, rows, extensions));
             open_answers(backend, &details, None, min_reporters, sources).await?;
         }

@@ -90,7 +90,7 @@ fn source_without_enough_rows_has_no_detail() {
         let mut report = Report::default();
         for offset in 0..250 {
             let weight = u64::from(offset / 80 == member) + 1;
-            report.add_host(get_ipv4_host(offset, 1), weight, Attributes::from_bits(u64::MAX));
+            report.add_host(get_ipv4_host(offset, 1), weight, Attributes::from_bits(u128::MAX));
         }
         report
     };

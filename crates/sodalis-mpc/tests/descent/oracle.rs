@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sodalis_sketch::{
     Activity, Attributes, Findings, Flag, FlagSet, Flood, Kind, Level, Measure, Prefix, Report,
-    Source, Vector,
+    Role, Source, Vector,
 };
 
 /// Returns the votes of `report` whose ancestors all have votes too.
@@ -39,6 +39,11 @@ fn find_flags<F: Flag>(
     F::ALL.iter().copied().filter(is_reached).collect()
 }
 
+fn list_roles(vote: &Attributes) -> FlagSet<Role> {
+    let scanner = vote.get_kinds().contains_flag(Kind::Scan).then_some(Role::Scanner);
+    vote.get_vectors().iter_flags().map(Vector::get_role).chain(scanner).collect()
+}
+
 pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
     let mut tallies: BTreeMap<Prefix, Vec<Attributes>> = BTreeMap::new();
     for (prefix, attributes) in reports.iter().flat_map(list_effective_votes) {
@@ -64,6 +69,7 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
                 min_members: band.max(quorum) as u16,
                 kinds,
                 hosts: Vec::new(),
+                host_roles: Vec::new(),
                 services: find_flags(
                     list_details(Kind::Scan).map(|vote| vote.get_services()),
                     quorum,
@@ -80,7 +86,7 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
             sources.insert(network, source);
         } else if prefix.level.is_host() {
             let (_, source) = sources.range_mut(..network).next_back().unwrap();
-            source.hosts.push(network);
+            source.add_host(network, find_flags(votes.iter().map(list_roles), quorum));
         } else {
             intermediate_prefixes.insert(network);
         }
@@ -113,7 +119,13 @@ fn compute_activity(reports: &[Report], quorum: usize) -> Activity {
     let destination_counts = votes.clone().map(|activity| activity.flooded_destination_count);
     let port_counts = votes.clone().map(|activity| activity.probed_port_count);
     let address_counts = votes.clone().map(|activity| activity.probed_address_count);
+    let mut reflection_ports =
+        BTreeSet::from_iter(votes.clone().flat_map(|activity| activity.reflection_ports.clone()));
+    reflection_ports.retain(|port| {
+        votes.clone().filter(|activity| activity.reflection_ports.contains(port)).count() >= quorum
+    });
     Activity {
+        reflection_ports: reflection_ports.into_iter().collect(),
         probed_ports: reporters.into_keys().collect(),
         floods: Vector::ALL.iter().filter_map(find_flood).collect(),
         spoofed_floods: find_flags(votes.clone().map(|activity| activity.spoofed_floods), quorum),

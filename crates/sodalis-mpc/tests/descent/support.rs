@@ -9,8 +9,8 @@ use sodalis_mpc::{
     EvaluationParameters, InputEvent, Plaintext, evaluate_shard, merge_plaintext, merge_shard,
 };
 use sodalis_sketch::{
-    Attributes, Findings, Flag, FlagSet, Layout, LayoutParameters, Measure, Parallelism, Port,
-    Prefix, Protocol, Report, Sketch, Vector, build_sketch, split_sketch,
+    Attributes, Findings, Flag, FlagSet, Kind, Layout, LayoutParameters, Measure, Parallelism,
+    Port, Prefix, Protocol, Report, Sketch, Vector, build_sketch, split_sketch,
 };
 
 pub struct Consortium {
@@ -113,6 +113,9 @@ fn draw_attributes(rng: &mut StdRng) -> Attributes {
         .with_kinds(FlagSet::from_bits(rng.random()))
         .with_vectors(FlagSet::from_bits(rng.random::<u64>() & rng.random::<u64>()))
         .with_services(FlagSet::from_bits(rng.random::<u64>() & rng.random::<u64>()));
+    // The circuit hides the other vectors without a flood, but the later ones need an honest member.
+    let has_later_vector = flags.get_vectors().iter_flags().any(|vector| vector > Vector::Gre);
+    let flags = if has_later_vector { flags.with_kind(Kind::Flood) } else { flags };
     Measure::ALL.into_iter().fold(flags, |attributes, measure| {
         let bit_count = if measure == Measure::Packets { 32 } else { 5 };
         attributes.with_measure(measure, draw_magnitude(rng, bit_count))
@@ -144,6 +147,7 @@ pub fn draw_reports(member_count: usize, seed: u64) -> Vec<Report> {
             let protocol = *Protocol::ALL.choose(rng).unwrap();
             let number = *[0, 22, 23, 445, 1023].choose(rng).unwrap();
             activity.probed_ports.push((Port { protocol, number }, draw_magnitude(rng, 10)));
+            activity.reflection_ports.push(*[0, 19, 31].choose(rng).unwrap());
             activity.flood_rates.insert(*Vector::ALL.choose(rng).unwrap(), draw_magnitude(rng, 30));
         }
         activity.spoofed_floods = FlagSet::from_bits(rng.random::<u64>() & rng.random::<u64>());

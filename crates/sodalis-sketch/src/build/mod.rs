@@ -17,8 +17,8 @@ use crate::hash::{Hasher, mix_bits};
 use crate::layout::{ActivityLayout, FamilyLayout};
 use crate::sketch::generate_table_seed;
 use crate::{
-    ActivityVotes, Attributes, Layout, Level, Parallelism, Prefix, Report, Shard,
-    ShardLayout, Sketch, TableSeed, Vote,
+    ActivityVotes, Attributes, Layout, Level, Parallelism, Prefix, Report, Shard, ShardLayout,
+    Sketch, TableSeed, Vote,
 };
 pub use baseline::CountBaselines;
 use candidates::{Candidate, Ranking};
@@ -272,7 +272,8 @@ fn rank_ports(
         let rank = Rank::new(weight.try_into().unwrap_or(u32::MAX), hash);
         Some(Candidate { hash, attributes: Attributes::default(), rank, cell: cell as u32 })
     };
-    let probed = votes.probed_ports.iter().map(|&(port, weight)| (layout.locate_port(port), weight));
+    let probed =
+        votes.probed_ports.iter().map(|&(port, weight)| (layout.locate_port(port), weight));
     let reflected =
         votes.reflection_ports.iter().map(|&port| (layout.locate_reflection_port(port), u64::MAX));
     let candidates = probed.chain(reflected).filter_map(create_candidate).collect();

@@ -40,8 +40,7 @@ pub(super) fn write_row_table(
     // The fields that fit one word are solved together.
     match *table {
         [(RowField::Children, children), (RowField::Attributes, attributes), (_, extension)] => {
-            let encode =
-                |row: &&Row| get_attributes(row) | u128::from(get_children(row));
+            let encode = |row: &&Row| get_attributes(row) | u128::from(get_children(row));
             let slots = solver.solve_words(rows.iter().map(encode).collect());
             write_plane(shard, children, &slots, |slot| (slot as u16).to_le_bytes());
             write_attributes(shard, [attributes, extension], &slots);
@@ -62,8 +61,7 @@ pub(super) fn write_row_table(
             write_plane::<_, MAX_CHILDREN_SIZE>(shard, children, &slots, |(low, high)| {
                 bytemuck::cast([low.to_le_bytes(), high.to_le_bytes()])
             });
-            let encode =
-                |row: &&Row| get_attributes(row) | u128::from(get_error(row));
+            let encode = |row: &&Row| get_attributes(row) | u128::from(get_error(row));
             let slots = solver.solve_words(rows.iter().map(encode).collect());
             write_attributes(shard, [attributes, extension], &slots);
             write_plane(shard, errors, &slots, |slot| [slot as u8]);
@@ -100,7 +98,8 @@ pub(super) fn write_role_table(
     let get_roles = |host: &Candidate| host.attributes.get_roles().to_bits() as u32;
     let slots = solver.solve_words(hosts[..stored_count].iter().map(get_roles).collect());
     let (first_half, second_half) = slots.split_at(plane.slot_count / 2);
-    for ((byte, low), high) in shard[plane.get_range()].iter_mut().zip(first_half).zip(second_half) {
+    for ((byte, low), high) in shard[plane.get_range()].iter_mut().zip(first_half).zip(second_half)
+    {
         *byte = (high << 4 | low) as u8;
     }
     stored_count

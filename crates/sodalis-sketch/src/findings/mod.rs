@@ -67,7 +67,10 @@ impl Source {
 
     /// Returns each host with its roles, which are `None` in [`FindingsFormat::Version1`].
     pub fn list_hosts(&self) -> impl Iterator<Item = (IpNet, Option<FlagSet<Role>>)> {
-        self.hosts.iter().enumerate().map(|(index, &host)| (host, self.host_roles.get(index).copied()))
+        self.hosts
+            .iter()
+            .enumerate()
+            .map(|(index, &host)| (host, self.host_roles.get(index).copied()))
     }
 
     /// Returns a copy that has only the hosts for which `is_selected` holds.
@@ -100,7 +103,11 @@ impl Source {
         let prefix = self.prefix;
         let expected = if format == FindingsFormat::Version1 { 0 } else { self.hosts.len() };
         if self.host_roles.len() != expected {
-            return Err(FindingsError::RoleCount { prefix, actual: self.host_roles.len(), expected });
+            return Err(FindingsError::RoleCount {
+                prefix,
+                actual: self.host_roles.len(),
+                expected,
+            });
         }
         check_prefix("sources", prefix, |source| source.level.is_source())?;
         check_order("hosts", &self.hosts, |&host| host)?;

@@ -62,7 +62,8 @@ fn list_host_prefixes(source: &Source) -> impl Iterator<Item = Prefix> {
 /// Applying it twice restores `prefixes`.
 fn toggle_host_parents(prefixes: impl Iterator<Item = Prefix>, sources: &[Source]) -> Vec<Prefix> {
     let get_parent = |host: Prefix| Some(host.get_ancestor(host.level.get_parent()?));
-    let mut union = Vec::from_iter(sources.iter().flat_map(list_host_prefixes).filter_map(get_parent));
+    let mut union =
+        Vec::from_iter(sources.iter().flat_map(list_host_prefixes).filter_map(get_parent));
     union.dedup();
     union.extend(prefixes);
     union.sort();
@@ -88,7 +89,9 @@ impl Columns {
         Self {
             index_deltas: encode_prefixes(source_prefixes.chain(toggled)),
             sources: (sources.iter())
-                .map(|source| (source.min_members, encode_source(source), source.hosts.len() as u32))
+                .map(|source| {
+                    (source.min_members, encode_source(source), source.hosts.len() as u32)
+                })
                 .collect(),
             host_offsets,
             host_roles,
@@ -138,7 +141,8 @@ impl Columns {
             let roles = remaining_roles.split_off(..host_count)?;
             let level = prefix.level.get_child()?.get_child()?;
             let decode_host = |offset: &[u8]| {
-                let index = offset.iter().fold(prefix.index, |index, &byte| index << 8 | u64::from(byte));
+                let index =
+                    offset.iter().fold(prefix.index, |index, &byte| index << 8 | u64::from(byte));
                 Prefix { level, index }.to_network()
             };
             is_included(prefix, host_count).then(|| Source {

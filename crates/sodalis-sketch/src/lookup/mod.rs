@@ -83,7 +83,11 @@ impl Lookup {
     }
 
     fn count_value_bits(&self) -> usize {
-        if self.first_bit.is_some() || self.field == RowField::Roles { 8 } else { self.plane.slot_bits }
+        if self.first_bit.is_some() || self.field == RowField::Roles {
+            8
+        } else {
+            self.plane.slot_bits
+        }
     }
 
     /// Returns the same look-up with buffers of its own, for another thread.

@@ -32,7 +32,7 @@ fn defaults_list_hosts_and_protect_infrastructure() {
     let protected = ["45.0.3.4", "12.1.1.1", "8.8.8.8", "198.41.0.4", "2001:500:2::1", "10.1.1.1"];
     let mut sources = Vec::from_iter(protected.map(create_scanner));
     sources.extend(["11.0.0.1", "2a00:1::1"].map(create_scanner));
-    sources.push(Source { hosts: Vec::new(), ..create_scanner("11.0.1.1") });
+    sources.push(create_scanner("11.0.1.1").select_hosts(|_| false));
     gateway.publish_sources(sources);
 
     assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "2a00:1::/64"]);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use sodalis_generator::FlowRecord;
-use sodalis_sketch::{Activity, Findings, Flood, Source, Vector};
+use sodalis_sketch::{Activity, Findings, Flood, Vector};
 
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
@@ -51,7 +51,7 @@ fn publish_three_epochs(gateway: &TestGateway) {
     let hosts = ["12.0.0.7/32", "12.0.0.8/32", "12.0.0.9/32"].map(|host| host.parse().unwrap());
     let floods = vec![Flood { vector: Vector::Ntp, min_packets_per_second: 100_000 }];
     gateway.publish_findings(&Findings {
-        sources: vec![Source { hosts: hosts.into(), ..create_scanner("12.0.0.7") }],
+        sources: vec![create_scanner("12.0.0.7").select_hosts(|_| false).with_hosts(hosts)],
         activity: Activity { floods, ..Activity::default() },
         ..Findings::default()
     });

@@ -150,7 +150,7 @@ fn flood_starts_and_ends_once_despite_a_gap_a_failure_and_a_restart() {
 #[test]
 fn own_source_alert_names_only_addresses_of_the_member() {
     let gateway = TestGateway::start_gateway("");
-    let without_hosts = |host| Source { hosts: Vec::new(), ..create_scanner(host) };
+    let without_hosts = |host| create_scanner(host).select_hosts(|_| false);
     // The member has 45.1.0.0/25.
     gateway.publish_sources(vec![create_scanner("45.1.0.200")]);
     gateway.publish_sources(vec![without_hosts("45.1.0.200")]);
@@ -174,8 +174,10 @@ fn own_source_alert_names_only_addresses_of_the_member() {
 #[test]
 fn own_source_count_exceeds_the_limit_of_the_status() {
     let gateway = TestGateway::start_gateway("");
-    let hosts = (1..=120).map(|index| format!("45.1.0.{index}/32").parse().unwrap()).collect();
-    gateway.publish_sources(vec![Source { hosts, ..create_scanner("45.1.0.1") }]);
+    let hosts = (1..=120).map(|index| format!("45.1.0.{index}/32").parse().unwrap());
+    gateway.publish_sources(vec![
+        create_scanner("45.1.0.1").select_hosts(|_| false).with_hosts(hosts),
+    ]);
     wait_until("the status has 100 own sources", || {
         gateway.fetch_json("/v1/status")["own_sources"].get(99).map(drop)
     });

@@ -478,7 +478,7 @@ pub fn create_source(host: &str, attributes: Attributes) -> Source {
     let get_prefix = |length| IpNet::new_assert(address, length).trunc();
     let source =
         Source::new(get_prefix(source_length), 3, attributes.with_measure(Measure::Packets, 1000));
-    Source { hosts: vec![get_prefix(host_length)], ..source }
+    source.with_hosts([get_prefix(host_length)])
 }
 
 pub fn create_scanner(host: &str) -> Source {
