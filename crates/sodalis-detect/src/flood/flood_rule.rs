@@ -392,8 +392,8 @@ impl FloodRule<'_> {
         output: &mut Output,
     ) {
         let find_vector = |prefix: Prefix| {
-            let source =
-                (prefix.level >= F::SOURCE_LEVEL).then(|| prefix.get_ancestor(F::SOURCE_LEVEL));
+            let source = Prefix::list_containing(prefix.to_network().addr())
+                .find(|it| it.level.is_source() && it.level <= prefix.level);
             direct_sources.get(&source?.index).copied()
         };
         let own_bits = Attributes::default().with_vectors([self.vector].into_iter().collect());
