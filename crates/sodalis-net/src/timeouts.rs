@@ -205,6 +205,8 @@ pub const MAX_OVERDUE_POLL_DURATION: Duration = from_millis(800);
 /// A gateway polls another node if the answer is this late. It doubles with each timeout.
 pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(200);
 pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
+/// A gateway also uploads to the spare if the third acceptance is missing this long after the second.
+pub const SPARE_UPLOAD_DELAY: Duration = from_millis(500);
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
 pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
 /// Returns the interval at which a node starts the checks of the headers that it has received since
@@ -222,6 +224,13 @@ assert_increasing!(
     ACKNOWLEDGEMENT_INTERVAL.saturating_mul(3),
     CALL_OVERDUE_DELAY.saturating_mul(2)
 );
+/// With four groups, a primary asks for the other triples once an evaluator with unfinished shards
+/// has been idle for this long in total, or the outcome is undecided this long after its vote.
+pub const MAX_EVALUATION_IDLE_TIME: Duration = from_millis(2_000);
+/// How often such an evaluator checks whether it is idle.
+pub const IDLE_SAMPLE_INTERVAL: Duration = from_millis(20);
+// The other triples start before an evaluator that waits for a faulty group loses its shards.
+assert_increasing!(IDLE_SAMPLE_INTERVAL, MAX_EVALUATION_IDLE_TIME, COUNTERPART_TIMEOUT);
 /// For a hello or a circuit message, after which it is sent again.
 pub const COUNTERPART_TIMEOUT: Duration = from_millis(4_000);
 /// For a request for shares, which normally has 8 MiB in its response at most.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Configuration, Name};
-use sodalis_sketch::{COMPONENT_COUNT, Layout, get_component_size};
+use sodalis_sketch::{Layout, get_component_size};
 
 /// The time from the first slot to the last, unless the rate needs more or the deadline allows
 /// less. The first shard waits for the whole report, and the others follow within about this time.
@@ -71,9 +71,8 @@ impl UploadSchedule {
         let Configuration { members, timing, first_epoch, .. } = configuration;
         let layout = configuration.create_layout(*first_epoch);
         let shard_sizes = (0..layout.get_shard_count()).map(|it| count_shard_bytes(&layout, it));
-        // A group holds two of the three components, of which only one is explicit.
-        let byte_count =
-            shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / COMPONENT_COUNT as u64;
+        // Two of the three primaries get the explicit component.
+        let byte_count = shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / 3;
         // A transfer in the late slot takes at most as long as the other slots together.
         let last_slot = self.slots[self.slots.len() - 1];
         let end = self.late_slot.map_or(last_slot, |slot| slot + last_slot - self.slots[0]);
@@ -107,7 +106,7 @@ fn compute_transfer_time(byte_count: u64, mbit_per_second: NonZeroU32) -> Durati
     Duration::from_micros(8 * byte_count / u64::from(mbit_per_second.get()))
 }
 
-/// Returns the size of the shares for a group that gets the explicit component.
+/// Returns the size of the explicit components and of one seed for each shard.
 pub fn count_upload_bytes(layout: &Layout) -> u64 {
     (0..layout.get_shard_count()).map(|shard| count_shard_bytes(layout, shard)).sum()
 }
@@ -183,10 +182,10 @@ mod tests {
     fn slots_follow_the_offset_and_the_rate_and_meet_the_deadline() {
         let keys = TestConsortium::with_changes(5, |c| c.layout = Default::default());
         for (offset_millis, rate, expected_last_millis, expected_late_millis) in [
-            (150, 360, 240..=250, Some(1100..=1170)),
-            (500, 360, 590..=600, Some(1330..=1400)),
-            (100, 30, 800..=1100, Some(1300..=1450)),
-            (100, 13, 1800..=2400, None),
+            (150, 360, 255..=265, Some(1100..=1170)),
+            (500, 360, 605..=615, Some(1330..=1400)),
+            (100, 34, 800..=1100, Some(1300..=1450)),
+            (100, 15, 1800..=2400, None),
             (5000, 360, 5050..=5100, None),
         ] {
             let offset = Duration::from_millis(offset_millis);

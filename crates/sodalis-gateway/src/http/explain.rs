@@ -200,7 +200,7 @@ async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEviden
         estimated_packets: source.estimated_packets,
     });
     let votes = votes.collect();
-    // An idle-priority thread that held the detector's lock could delay the close.
+    // A low-priority thread that held the detector's lock could delay the close.
     let intake = frontend.intake.clone();
     let count_probes = async move { intake.count_window_probes(address).await };
     let window_probe_count = frontend.gateway.host.get_compute_runtime().spawn(count_probes).await;
@@ -218,7 +218,7 @@ async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
     let entries = blocklist.as_ref().map_or(&[][..], |blocklist| blocklist.find_overlapping(host));
     let is_enforcing = |output: &&OutputSettings| {
         (blocklist.as_ref().zip(output.resolve_policy().ok())).is_some_and(|(blocklist, policy)| {
-            let selected = policy.select_entries(blocklist, &blocklist.entries);
+            let selected = service.select_entries(&policy, blocklist);
             selected.summary.enforce && !selected.find_overlapping(host).is_empty()
         })
     };

@@ -7,7 +7,7 @@ use sodalis_mpc::{
     evaluate_shard,
 };
 use sodalis_sketch::{
-    Attributes, Findings, InvalidShard, Kind, LayoutParameters, Measure, Report, Sketch,
+    Attributes, Findings, InvalidShard, Kind, LayoutParameters, Measure, Report, Sharing, Sketch,
     split_sketch,
 };
 
@@ -82,7 +82,7 @@ impl Evaluation {
         consortium: &Consortium,
         sketches: &[Sketch],
     ) -> (Result<Findings, MpcError>, Record) {
-        let split = |(member, sketch)| split_sketch(sketch, member % 3, &[0; 32]);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares: Vec<_> = sketches.iter().enumerate().map(split).collect();
         let [outcome, ..] = run_parties(async |party, channel| {
             let inputs = list_inputs(&shares, self.shard, party);
@@ -187,13 +187,13 @@ fn level_with_more_checks_than_fit_in_a_message_equals_the_oracle() {
 }
 
 #[test]
-fn levels_take_17_rounds_for_ipv6_and_8_for_ipv4() {
+fn levels_take_19_rounds_for_ipv6_and_10_for_ipv4() {
     let consortium = Consortium::new(&create_layout_parameters(), 3, 0);
     let inputs = [
         consortium.build_sketches(&vec![Report::default(); 40]),
         build_sparse_sketches(&consortium, 40),
     ];
-    for (shard, expected) in [(IPV6_SHARD, 17), (IPV4_SHARD, 8)] {
+    for (shard, expected) in [(IPV6_SHARD, 19), (IPV4_SHARD, 10)] {
         let [(_, root), (findings, all)] = inputs
             .each_ref()
             .map(|sketches| Evaluation::new(shard).record_party(&consortium, sketches));

@@ -59,8 +59,10 @@ fn list_mutations(value: &Value) -> Vec<Value> {
                     fields[key] = new;
                     fields
                 });
-                // Results of release 0.1.0 lack these fields.
-                let is_optional = key.ends_with("_contributors") && *field == json!([]);
+                // Results of earlier releases lack these fields.
+                let is_optional = *field == json!([])
+                    && (key.ends_with("_contributors")
+                        || ["host_roles", "reflection_ports"].contains(&&**key));
                 changed.chain((!is_optional).then_some(without_field)).map(Value::Object)
             })
             .collect(),

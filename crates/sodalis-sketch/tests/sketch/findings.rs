@@ -63,7 +63,7 @@ fn create_version1_json() -> Value {
 #[test]
 fn json_survives_the_binary_encoding() {
     for (json, expected_hash) in
-        [(create_version1_json(), "e0c81cc1980431ad"), (create_json(), "HASH2")]
+        [(create_version1_json(), "e0c81cc1980431ad"), (create_json(), "c59bc647339a6ef9")]
     {
         let bytes = parse_findings(&json).unwrap().encode_bytes();
         let hash = blake3::hash(&bytes).to_hex();
