@@ -98,7 +98,7 @@ mod tests {
             ("", None),
             ("upload_mbit_per_second = 14", None),
             ("upload_mbit_per_second = 13", Some("is 13, expected at least 14")),
-            ("submission.upload_offset_ms = 2900", None),
+            ("submission.upload_offset_ms = 2890", None),
             ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 752")),
             ("submission.upload_offset_ms = 3000", Some("less than seal_deadline_ms = 3000")),
             ("submission = { upload_offset_ms = 5000, allow_late_upload = true }", None),

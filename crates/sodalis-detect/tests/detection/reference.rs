@@ -77,6 +77,8 @@ fn add_vote(votes: &mut Votes, prefix: Prefix, records: &[FlowRecord], attribute
             .with_measure(Measure::Packets, records.iter().map(estimate_packets).sum())
             .with_measure(Measure::Destinations, count_distinct(records, |record| record.dst_addr))
             .with_measure(Measure::Ports, count_distinct(records, |r| (r.protocol, r.dst_port)));
+    } else if prefix.level.is_host() {
+        *vote = vote.with_kinds(attributes.get_kinds()).with_vectors(attributes.get_vectors());
     }
 }
 

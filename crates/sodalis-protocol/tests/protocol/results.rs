@@ -12,7 +12,7 @@ fn create_findings() -> Findings {
     let source = json!({
         "prefix": "11.0.113.0/24", "min_members": 3, "kinds": ["scan"], "hosts": ["11.0.113.7/32"],
         "services": ["telnet"], "vectors": [], "min_packets": 1000, "min_destinations": 16,
-        "min_ports": 1, "min_flooded_destinations": 0,
+        "min_ports": 1, "min_flooded_destinations": 0, "host_roles": [["scanner"]],
     });
     Findings {
         sources: vec![serde_json::from_value(source).unwrap()],
