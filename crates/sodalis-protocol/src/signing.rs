@@ -198,3 +198,14 @@ impl Keyring {
         Ok(key.sign_statement(statement, consortium))
     }
 }
+
+/// A source of signatures. The model check implements it without cryptography.
+pub trait StatementSigning {
+    fn sign_statement<T: Statement>(&self, statement: T) -> Result<Signed<T>, SignatureError>;
+}
+
+impl StatementSigning for (&Keyring, &Consortium) {
+    fn sign_statement<T: Statement>(&self, statement: T) -> Result<Signed<T>, SignatureError> {
+        self.0.sign_statement(statement, self.1)
+    }
+}

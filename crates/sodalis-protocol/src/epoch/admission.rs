@@ -1,18 +1,16 @@
 //! A fixed number of evaluation slots, and the queue of epochs that wait for one.
 //!
 //! Concurrent evaluations share the cores, so without a limit an overload makes all of them miss
-//! the vote deadline. A group admits an epoch by committing its manifest, oldest first. An
-//! evaluation needs all three groups' manifests, and one group's abort fails an epoch, so the groups
-//! need no further agreement. See `journal/overload.md`.
+//! the vote deadline. Each group admits the decided manifests by itself, oldest first, and votes to
+//! abort those that have waited too long. See `journal/overload.md`.
 
 use std::collections::BTreeMap;
 
 use super::{EpochState, GroupState, Planner};
 use crate::config::Timing;
-use crate::ledger::find_failure_votes;
-use crate::{Epoch, GroupId};
+use crate::Epoch;
 
-/// The epochs that have all three seals and no manifest, each with the Unix milliseconds at which
+/// The epochs whose manifest is decided but not admitted, each with the Unix milliseconds at which
 /// the leader first saw that. Volatile.
 pub type EvaluationQueue = BTreeMap<Epoch, u64>;
 
@@ -32,8 +30,8 @@ impl Planner<'_> {
     pub fn update_queue(&self) -> EvaluationQueue {
         let queued = self.state.get_open_epochs().iter().filter(|&(&epoch, open)| {
             open.manifest.is_none()
-                && GroupId::ALL.iter().all(|&group| self.store.find_seal(epoch, group).is_some())
-                && self.is_undecided(epoch, open)
+                && open.decided_manifest_hash.is_some()
+                && awaits_result(open)
                 && self.get_millis_since_close(epoch) > 0
         });
         let get_start_millis = |epoch| self.queue.get(epoch).copied().unwrap_or(self.unix_millis);
@@ -42,7 +40,7 @@ impl Planner<'_> {
 
     pub(super) fn has_free_slot(&self, epoch: Epoch, state: &GroupState) -> bool {
         let running = (state.get_open_epochs().range(..epoch))
-            .filter(|&(&epoch, open)| open.manifest.is_some() && self.is_undecided(epoch, open));
+            .filter(|(_, open)| open.manifest.is_some() && awaits_result(open));
         (running.count() as u64) < get_slot_count(&self.consortium.get_configuration(epoch).timing)
     }
 
@@ -52,10 +50,8 @@ impl Planner<'_> {
         let is_overdue = |start: &u64| self.unix_millis.saturating_sub(*start) >= max_wait_millis;
         self.queue.contains_key(&epoch) && self.queue.values().any(is_overdue)
     }
+}
 
-    fn is_undecided(&self, epoch: Epoch, open: &EpochState) -> bool {
-        open.vote.is_none()
-            && open.unsigned_entry.is_none()
-            && find_failure_votes(&self.store.list_votes(epoch)).is_none()
-    }
+fn awaits_result(open: &EpochState) -> bool {
+    open.vote.is_none() && !open.is_outcome_decided()
 }

@@ -1,19 +1,24 @@
 //! The epoch protocol, as a state machine without I/O.
 //!
 //! Each group replicates a [`GroupState`] by applying [`Record`]s from its Raft log. What is
-//! committed there leaves the group in a signed [`StatementSet`]. A group's leader collects the three
-//! groups' statement sets in an [`StatementStore`], and the [`Planner`] turns both into the next records:
+//! committed there leaves the group in a signed [`StatementSet`]. A group's leader collects all
+//! groups' statement sets in a [`StatementStore`], and the [`Planner`] turns both into the next records.
+//! The groups run the [`agreement`](crate::agreement) twice, for the manifest and for the outcome:
 //!
 //! ```text
-//! Accept* -> Seal -> (three seals) Manifest -> (evaluation) Vote -> (votes) Finalize -> Adopt
+//! Accept* -> Certify* -> Seal -> Agree* -> Admit -> (evaluation) -> Vote -> Agree* -> Adopt
 //! ```
 //!
-//! Safety rests on [`GroupState::apply_record`] alone being write-once. Statement stores are volatile, and a
-//! deposed leader's records are harmless.
+//! A group never contradicts itself because [`GroupState::apply_record`] is write-once. Statement
+//! stores are volatile, and a deposed leader's records are harmless.
 
-mod abbreviation;
 mod admission;
 mod handover;
+mod instance;
+mod manifest_agreement;
+mod open_epoch;
+mod outcome_agreement;
+mod signer;
 mod node_speed;
 mod placement;
 mod planner;
@@ -27,20 +32,24 @@ mod statement_store;
 mod statements;
 mod timeline;
 pub mod version1;
+pub mod version2;
 
-pub use abbreviation::AbbreviatedRecord;
 pub use admission::EvaluationQueue;
 pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};
 pub use placement::Placement;
-pub use planner::Planner;
-pub use record::{LocalVote, Record, UnsignedEntry};
+pub use planner::{Plan, Planner};
+pub use instance::ViewTimers;
+pub use open_epoch::{Certificates, EpochState, UnsignedEntry};
+pub use outcome_agreement::MissingBodies;
+pub use signer::StatementSigner;
+pub use record::{LocalVote, Record};
 pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};
 pub use sealing::{Abstain, Abstention, Participation};
 pub use stall_report::ReportStall;
 pub use stalls::{NodeProgress, Stall, StallDetector};
-pub use state::{EPOCH_WINDOW, EpochState, FinalEpoch, GroupState};
+pub use state::{EPOCH_WINDOW, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;
 pub use statements::{
-    EpochStatements, Seal, StatementError, StatementReceipt, StatementSet, StatementSigner,
+    EpochStatements, StatementError, StatementReceipt, StatementSet,
 };
 pub use timeline::{GetTimeline, Stage, Timeline, TimelineRecorder};

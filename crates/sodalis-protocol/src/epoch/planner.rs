@@ -4,53 +4,77 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    EpochState, EvaluationQueue, GroupState, LocalVote, Record, StatementStore, UnsignedEntry,
+    EpochState, EvaluationQueue, GroupState, LocalVote, MissingBodies, Record, StatementStore,
+    UnsignedEntry, ViewTimers,
 };
-use crate::ledger::{
-    AbortReason, ChainHead, Contributors, Entry, Manifest, Outcome, compute_entry_hash,
-    find_failure_votes,
-};
-use crate::{Consortium, Epoch, Gaps, GroupId, quorum};
+use crate::ledger::{AbortReason, Entry, Outcome};
+use crate::{Consortium, Epoch, GroupId, GroupSet};
 
-/// A leader's view at one instant.
+/// What a leader knows at one instant.
+#[derive(Clone, Copy)]
 pub struct Planner<'a> {
     pub group: GroupId,
     pub consortium: &'a Consortium,
     /// The committed state.
     pub state: &'a GroupState,
-    /// The statements of all three groups, this one included.
+    /// The statements of all groups, this one included.
     pub store: &'a StatementStore,
     /// The time that a majority of the group's voters' clocks has passed, or an earlier one, or 0.
     /// Neither one fast clock nor another group can advance it.
     pub unix_millis: u64,
-    /// How long this node has been the leader.
+    /// How long this node has been the leader, by its monotonic clock.
     pub leadership_millis: u64,
     /// The result of the last [`Self::update_queue`] of this leader.
     pub queue: &'a EvaluationQueue,
+    /// The [`Plan::view_timers`] of this leader's last plan.
+    pub view_timers: &'a ViewTimers,
+    /// The groups that two groups cannot reach.
+    pub silent_groups: GroupSet,
+    /// The group signs nothing about the outcome of an earlier epoch, because that epoch may have an
+    /// entry that the group has forgotten.
+    pub min_outcome_epoch: Epoch,
+}
+
+/// What a leader does next.
+pub struct Plan {
+    /// Every record that is due, in the order in which they apply. The vote that ends an evaluation is
+    /// never among them.
+    pub records: Vec<Record>,
+    pub view_timers: ViewTimers,
+    pub missing_bodies: MissingBodies,
+    /// The state after `records`, on which one plan can build several steps.
+    pub(super) state: GroupState,
+}
+
+impl Plan {
+    pub(super) fn add_record(&mut self, record: Record) {
+        self.state.apply_record(record.clone());
+        self.records.push(record);
+    }
+
+    pub(super) fn get_epoch(&self, epoch: Epoch) -> Arc<EpochState> {
+        self.state.get_open_epochs().get(&epoch).cloned().unwrap_or_default()
+    }
 }
 
 impl Planner<'_> {
-    /// Returns every record that is due, in the order in which they apply.
-    ///
-    /// The one record that it never returns is the vote that ends an evaluation.
-    pub fn plan_records(&self) -> Vec<Record> {
-        let mut records = self.plan_rosters();
-        records.extend(self.plan_new_version());
-        let mut head = self.state.get_head();
-        while let Some(entry) = self.find_valid_entry(head) {
-            head = entry.get_head();
-            records.push(Record::Adopt(entry));
+    pub fn create_plan(&self) -> Plan {
+        let (records, view_timers, missing_bodies) = Default::default();
+        let mut plan = Plan { records, view_timers, missing_bodies, state: self.state.clone() };
+        for record in self.plan_rosters().into_iter().chain(self.plan_new_version()) {
+            plan.add_record(record);
         }
-        // Applying records to a copy lets one batch finalize a run of failed epochs.
-        let mut planned_state = self.state.clone();
-        records.iter().for_each(|record| planned_state.apply_record(record.clone()));
-        for epoch in self.list_closed_epochs(&planned_state) {
-            if let Some(record) = self.plan_epoch(epoch, &planned_state) {
-                planned_state.apply_record(record.clone());
-                records.push(record);
+        while let Some(entry) = self.find_next_entry(&plan.state) {
+            plan.add_record(Record::Adopt(entry));
+        }
+        for epoch in self.list_closed_epochs(&plan.state) {
+            if !self.is_replaced(self.group, epoch) && !plan.get_epoch(epoch).is_outcome_decided() {
+                self.plan_manifest(epoch, &mut plan);
+                self.plan_outcome(epoch, &mut plan);
             }
         }
-        records
+        self.request_final_bodies(&mut plan);
+        plan
     }
 
     /// Returns the epochs in the window of `state` that have closed.
@@ -67,7 +91,7 @@ impl Planner<'_> {
         let is_newer = |group: &GroupId| {
             self.store.get_roster(*group).generation > self.state.get_roster(*group).generation
         };
-        (self.group.get_others().into_iter().filter(is_newer))
+        (self.consortium.get_groups().without(self.group).into_iter().filter(is_newer))
             .map(|group| Record::SetRoster { group, roster: self.store.get_roster(group).clone() })
             .collect()
     }
@@ -96,7 +120,7 @@ impl Planner<'_> {
         let has_committed = self
             .state
             .list_conflicting_epochs(self.consortium)
-            .any(|(_, open)| open.vote.is_some());
+            .any(|(_, open)| open.supports_result());
         let open_epochs = self.state.get_open_epochs();
         ((window.start.0..end_epoch.0).map(Epoch))
             .filter(|&epoch| changed_epoch.is_some_and(|changed_epoch| epoch >= changed_epoch))
@@ -106,137 +130,38 @@ impl Planner<'_> {
             .collect()
     }
 
-    /// Returns the entry after `head`, received whole or assembled from signatures.
-    fn find_valid_entry(&self, head: ChainHead) -> Option<Entry> {
-        let ChainHead { next_epoch: epoch, hash: previous_hash } = head;
+    /// Returns the entry that follows the head of `state`, received whole or assembled from approvals.
+    fn find_next_entry(&self, state: &GroupState) -> Option<Entry> {
+        let epoch = state.get_head().next_epoch;
         if let Some(entry) = self.store.find_entry(epoch) {
-            return head.check_successor(entry).is_ok().then(|| entry.clone());
+            return state.get_head().check_successor(entry).is_ok().then(|| entry.clone());
         }
-        let assemble_entry = |outcome: Outcome, votes| {
-            let hash = compute_entry_hash(epoch, previous_hash, &outcome);
-            let signature_count = outcome.get_signature_count();
-            let signatures: BTreeMap<_, _> =
-                self.store.list_signatures(epoch, hash).take(signature_count).collect();
-            (signatures.len() == signature_count).then_some(Entry {
-                epoch,
-                previous_hash,
-                outcome,
-                hash,
-                signatures,
-                votes,
-            })
-        };
-        (self.state.find_committed_outcome(epoch))
-            .and_then(|outcome| assemble_entry(outcome, Vec::new()))
-            .or_else(|| {
-                assemble_entry(Outcome::Failed, find_failure_votes(&self.store.list_votes(epoch))?)
-            })
+        let open = state.get_open_epochs().get(&epoch)?;
+        let UnsignedEntry { previous_hash, outcome, hash } = open.unsigned_entry.clone()?;
+        let quorums = self.consortium.get_configuration(epoch).get_quorums();
+        let signature_count = outcome.get_signature_count(quorums);
+        let signatures =
+            BTreeMap::from_iter(self.store.list_signatures(epoch, hash).take(signature_count));
+        let votes = if outcome == Outcome::Failed { open.failure_votes.clone() } else { Vec::new() };
+        (signatures.len() == signature_count)
+            .then_some(Entry { epoch, previous_hash, outcome, hash, signatures, votes })
     }
 
-    /// Returns the next record of a closed epoch.
-    fn plan_epoch(&self, epoch: Epoch, planned_state: &GroupState) -> Option<Record> {
-        let state = planned_state.get_open_epochs().get(&epoch).cloned().unwrap_or_default();
-        let is_inherited = self.consortium.list_later_handovers(self.group, epoch).next().is_some();
-        if state.unsigned_entry.is_some() || is_inherited {
-            return None;
-        }
-        if let Some(unsigned_entry) = self.plan_unsigned_entry(epoch, &state, planned_state) {
-            return Some(Record::Finalize(unsigned_entry));
-        }
-        if state.vote.is_some() {
-            return None;
-        }
-        let configuration = self.consortium.get_configuration(epoch);
-        let create_abort = |reason| Record::Vote { epoch, vote: LocalVote::Abort(reason) };
-        if self.get_millis_since_close(epoch) >= configuration.timing.vote_deadline_ms {
-            return Some(create_abort(AbortReason::Timeout));
-        }
-        if let Some(manifest) = &state.manifest {
-            return (!manifest.is_evaluated(self.consortium))
-                .then_some(Record::Vote { epoch, vote: LocalVote::Withhold });
-        }
-        let has_free_slot = self.has_free_slot(epoch, planned_state);
-        if !state.is_sealed {
-            self.plan_seal(epoch, &state, has_free_slot)
-        } else if has_free_slot {
-            let manifest = self.build_manifest(epoch, &state)?;
-            Some(match self.may_omit_acknowledged_member(&manifest, &state) {
-                // The reason of the outage's other epochs, because usually nothing is lost.
-                true => create_abort(AbortReason::Timeout),
-                false => Record::Manifest(manifest),
-            })
-        } else {
-            self.is_shed(epoch).then(|| create_abort(AbortReason::Overload))
-        }
+    /// Returns whether a successor inherits `epoch` from `group`.
+    pub(super) fn is_replaced(&self, group: GroupId, epoch: Epoch) -> bool {
+        self.consortium.list_later_handovers(group, epoch).next().is_some()
     }
 
-    /// Takes the submissions on whose id and `gap` at least two seals agree, so that no single
-    /// group can drop an acknowledged member, add one, or change its gap.
-    pub(super) fn build_manifest(&self, epoch: Epoch, own: &EpochState) -> Option<Arc<Manifest>> {
-        let [first, second] = self.group.get_others().map(|group| {
-            self.store.find_seal(epoch, group).map(|seal| (&seal.accepted, &seal.gaps))
-        });
-        let seals = [(&own.accepted, &own.gaps), first?, second?];
-        let mut submissions = Vec::new();
-        for (accepted, gaps) in seals {
-            submissions.extend(accepted.iter().map(|(name, id)| (name, id, gaps.get(name))));
-        }
-        submissions.sort();
-        let (mut contributors, mut gaps) = (Contributors::new(), Gaps::new());
-        for equal in
-            submissions.chunk_by(PartialEq::eq).filter(|equal| equal.len() >= quorum::INCLUSION)
-        {
-            let (member, id, gap) = equal[0];
-            contributors.insert(member.clone(), *id);
-            gaps.extend(gap.map(|gap| (member.clone(), *gap)));
-        }
-        let configuration_hash = self.consortium.get_configuration_hash(epoch);
-        Some(Arc::new(Manifest { epoch, configuration_hash, contributors, gaps }))
-    }
-
-    /// An acknowledged member is in every complete seal. So only the restart of two or three groups
-    /// can make this true. See `journal/bug-acknowledged-but-excluded.md`.
-    pub(super) fn may_omit_acknowledged_member(
-        &self,
-        manifest: &Manifest,
-        own: &EpochState,
-    ) -> bool {
-        let epoch = manifest.epoch;
-        let may_have_accepted = |group, member| {
-            let accepted = match group == self.group {
-                true => Some(&own.accepted),
-                false => self.store.find_seal(epoch, group).map(|seal| &seal.accepted),
-            };
-            !self.store.is_seal_complete(epoch, group)
-                || accepted.is_none_or(|accepted| accepted.contains_key(member))
-        };
-        let has_incomplete_seals =
-            GroupId::ALL.iter().filter(|&&group| self.store.is_seal_complete(epoch, group)).count()
-                < quorum::INCLUSION;
-        let members = self.consortium.get_configuration(epoch).members.keys();
-        has_incomplete_seals
-            && (members.filter(|&member| !manifest.contributors.contains_key(member)))
-                .any(|member| GroupId::ALL.iter().all(|&group| may_have_accepted(group, member)))
-    }
-
-    /// Any abort or disagreement justifies a failed entry, and three equal commits a result.
-    fn plan_unsigned_entry(
-        &self,
-        epoch: Epoch,
-        state: &EpochState,
-        planned_state: &GroupState,
-    ) -> Option<UnsignedEntry> {
-        let previous_hash = planned_state.find_previous_hash(epoch)?;
-        let votes = self.store.list_votes(epoch);
-        if let Some(votes) = find_failure_votes(&votes) {
-            return Some(UnsignedEntry { epoch, previous_hash, outcome: Outcome::Failed, votes });
-        }
-        // The votes are equal commits here, so there is at most one per group.
-        let outcome = state.get_committed_outcome().filter(|_| votes.len() == quorum::RESULT)?;
-        Some(UnsignedEntry { epoch, previous_hash, outcome, votes })
+    pub(super) fn list_other_groups(&self, epoch: Epoch) -> GroupSet {
+        self.consortium.get_configuration(epoch).get_groups().without(self.group)
     }
 
     pub(super) fn get_millis_since_close(&self, epoch: Epoch) -> u64 {
         self.unix_millis.saturating_sub(self.consortium.get_close_millis(epoch))
+    }
+
+    pub(super) fn is_past_vote_deadline(&self, epoch: Epoch) -> bool {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        self.get_millis_since_close(epoch) >= timing.vote_deadline_ms
     }
 }

@@ -1,31 +1,49 @@
 //! The records of a group's Raft log. They are stored, so a new variant goes last.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AbbreviatedRecord, Roster};
-use crate::ledger::{AbortReason, Entry, Manifest, Outcome, Vote, compute_entry_hash};
-use crate::{Digest, Epoch, Gap, GroupId, Name, Signed};
+use super::Roster;
+use super::version2::LegacyRecord;
+use crate::acceptance::AcceptanceCertificate;
+use crate::agreement::{AgreementRecord, Instance};
+use crate::ledger::{AbortReason, Entry, Manifest, Vote};
+use crate::restart::FenceRecord;
+use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
 
-/// An entry of a group's Raft log. A record that breaks its rule has no effect.
+/// An entry of a group's Raft log. A record that breaks its rule has no effect. Its proposer has
+/// verified all signatures in it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record {
-    /// The group has the shares. A member's first id wins. After the seal, it only makes the group
-    /// wait for `member` in the next epoch, so propose it then only within `seal_deadline_ms`.
-    Accept { epoch: Epoch, member: Name, submission_id: Digest, gap: Option<Gap> },
+    /// The group has the shares, and signs an acceptance for a member's first id. If the upload
+    /// `is_timely`, that is within `seal_deadline_ms`, the group waits for `member` in the next epoch.
+    Accept { epoch: Epoch, member: Name, submission_id: Digest, is_timely: bool },
+    /// Adds a submission to the group's seal, unless the group has sealed.
+    Certify { certificate: Arc<AcceptanceCertificate>, is_timely: bool },
     /// The group waits for `member` although it missed the previous epoch.
     Announce { epoch: Epoch, member: Name },
-    /// Freezes the accepted set.
-    Seal { epoch: Epoch },
-    /// Fixes the inputs of the evaluation. Only between the seal and the vote.
-    Manifest(Arc<Manifest>),
-    /// Casts the group's only vote. A commit needs the manifest.
+    /// The group has verified the member's [`Abstention`](super::Abstention).
+    Abstain { epoch: Epoch, member: Name },
+    /// Makes the certified submissions the group's input to the agreement on the manifest.
+    Seal { epoch: Epoch, configuration_hash: Digest },
+    /// Supplies a manifest that a later `Agree` names by its hash.
+    AddManifest(Arc<Manifest>),
+    /// Supplies the votes that the entry of `epoch` cites if it fails.
+    AddFailureVotes { epoch: Epoch, votes: Vec<Signed<Vote>> },
+    /// Takes a step in an agreement instance.
+    Agree { instance: Instance, record: AgreementRecord },
+    /// Starts the evaluation of the decided manifest.
+    Admit { epoch: Epoch },
+    /// The result body with this hash, which another group has computed, is durable in the group.
+    StoreBody { epoch: Epoch, body_hash: Digest },
+    /// Casts the group's only vote. A vote for a result needs the decided manifest.
     Vote { epoch: Epoch, vote: LocalVote },
-    /// Fixes the only entry that the group signs for an epoch.
-    Finalize(UnsignedEntry),
     /// Appends a verified entry to the ledger, even if the group signed another one.
     Adopt(Entry),
+    /// Adopts the result that the group has approved, without repeating its manifest.
+    AdoptApproved { epoch: Epoch, hash: Digest, signatures: BTreeMap<GroupId, Signature> },
     /// Continues from a later verified entry, because no group retains those in between.
     Resume(Entry),
     /// Discards final epochs before `epoch`, which a majority of voters has stored.
@@ -34,27 +52,27 @@ pub enum Record {
     SetRoster { group: GroupId, roster: Roster },
     /// Moves the logical clock forward.
     AdvanceClock { unix_millis: u64 },
-    /// The group has verified the member's [`Abstention`](super::Abstention).
-    Abstain { epoch: Epoch, member: Name },
-    /// Applies `Seal` and `Manifest` together, if the group still has `accepted_count` submissions.
-    SealWithManifest { manifest: Arc<Manifest>, accepted_count: usize },
-    /// Applies the record that it stands for.
-    Abbreviated(AbbreviatedRecord),
+    /// A record that release 0.3.0 or an earlier one wrote.
+    Legacy(LegacyRecord),
+    Fence(FenceRecord),
+    SetMaintenance(bool),
 }
 
 impl Record {
     /// Returns whether every node acts on the record, and not only the leader and its proposer.
     pub fn concerns_all_nodes(&self) -> bool {
-        !matches!(
-            self,
+        match self {
+            Self::Agree { record, .. } => matches!(record, AgreementRecord::Decide(_)),
             Self::Accept { .. }
-                | Self::Announce { .. }
-                | Self::Abstain { .. }
-                | Self::Seal { .. }
-                | Self::Finalize(_)
-                | Self::Abbreviated(AbbreviatedRecord::Finalize { .. })
-                | Self::Compact { .. }
-        )
+            | Self::Certify { .. }
+            | Self::Announce { .. }
+            | Self::Abstain { .. }
+            | Self::Seal { .. }
+            | Self::AddManifest(_)
+            | Self::AddFailureVotes { .. }
+            | Self::Compact { .. } => false,
+            _ => true,
+        }
     }
 }
 
@@ -67,19 +85,4 @@ pub enum LocalVote {
     },
     Withhold,
     Abort(AbortReason),
-}
-
-/// An entry before signing, with the votes that justify it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct UnsignedEntry {
-    pub epoch: Epoch,
-    pub previous_hash: Digest,
-    pub outcome: Outcome,
-    pub votes: Vec<Signed<Vote>>,
-}
-
-impl UnsignedEntry {
-    pub fn compute_hash(&self) -> Digest {
-        compute_entry_hash(self.epoch, self.previous_hash, &self.outcome)
-    }
 }

@@ -1,22 +1,25 @@
 //! When a group stops waiting for submissions. See `journal/stragglers.md`.
 //!
 //! Every input is from the group's own log, so no other group can shorten the wait for a member.
-//! The exception is a member that both other seals include, which the same record makes a
-//! contributor.
+//! The exception is a member that all other groups have sealed, which is in every valid manifest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, GroupState, Planner, Record};
+use super::{EpochState, GroupState, Planner};
 use crate::config::ClockKind;
+use crate::ledger::Manifest;
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Epoch, GroupId, Name, Party, Signed, Statement, count_partial_members};
+use crate::{Consortium, Epoch, Gap, GroupId, Name, Party, Signed, Statement};
 
 /// A member that missed this many seals without a timely upload between them is a straggler.
 const STRAGGLER_MISS_COUNT: usize = 2;
 /// A new leader waits for `seal_deadline_ms` divided by this, while nodes repeat their `Accept`s.
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
+/// How long past `seal_deadline_ms` a group waits for the certificate of an upload that it has
+/// accepted. If a faulty group withholds its acceptance, the gateway must first upload to the spare.
+const CERTIFICATE_TIMEOUT_MILLIS: u64 = 2_000;
 
 /// A member's statement that it will not submit for `epoch`. It never removes a submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,15 +51,24 @@ impl Rpc for Abstain {
     type Response = ();
 }
 
-/// What a group knows about the members of an epoch, apart from the accepted submissions.
+/// What an epoch tells a group about the members to wait for in later ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participation {
     pub announced: BTreeSet<Name>,
     pub abstained: BTreeSet<Name>,
-    /// Members whose upload completed within `seal_deadline_ms`, but after the seal.
-    pub refused: BTreeSet<Name>,
-    /// Whether the group sealed by its own decision. An abort, which any group can cause, seals too.
-    pub has_own_seal: bool,
+    /// The members in the group's seal or in the decided manifest, and those whose upload or
+    /// certificate arrived within `seal_deadline_ms`.
+    pub uploaded: BTreeSet<Name>,
+    /// Whether the wait for members ended in the group's own seal or in a decided manifest. An abort,
+    /// which another group can cause, does not count.
+    pub is_complete: bool,
+}
+
+impl Participation {
+    pub(super) fn add_contributors(&mut self, decided: &Manifest) {
+        self.uploaded.extend(decided.contributors.keys().cloned());
+        self.is_complete = true;
+    }
 }
 
 /// Returns how many of `member_count` members may be missing without an extension of the deadline,
@@ -67,8 +79,7 @@ fn get_tolerated_count(member_count: usize) -> usize {
 
 impl GroupState {
     fn has_timely_upload(&self, epoch: Epoch, member: &Name) -> bool {
-        self.find_accepted(epoch).is_some_and(|accepted| accepted.contains_key(member))
-            || self.find_participation(epoch).is_some_and(|known| known.refused.contains(member))
+        self.find_participation(epoch).is_some_and(|known| known.uploaded.contains(member))
     }
 
     /// Returns whether an epoch that closes a vote deadline before `epoch` is still unsealed. The
@@ -97,11 +108,11 @@ impl GroupState {
             || self.find_participation(epoch).is_some_and(|known| known.announced.contains(member))
     }
 
-    /// Returns whether the group sealed `epoch` by its own decision, although it expected `member`.
+    /// Returns whether the wait for members in `epoch` ended without `member`, which was expected.
     pub fn has_missed_seal(&self, epoch: Epoch, member: &Name) -> bool {
         !self.has_timely_upload(epoch, member)
             && (self.find_participation(epoch))
-                .is_some_and(|known| known.has_own_seal && !known.abstained.contains(member))
+                .is_some_and(|known| known.is_complete && !known.abstained.contains(member))
             && self.is_expected(epoch, member)
     }
 
@@ -118,64 +129,57 @@ impl GroupState {
 }
 
 impl Planner<'_> {
-    /// Returns the record that seals the closed `epoch`, if it is due.
-    pub(super) fn plan_seal(
-        &self,
-        epoch: Epoch,
-        open: &EpochState,
-        has_free_slot: bool,
-    ) -> Option<Record> {
-        let seal = Some(Record::Seal { epoch });
-        // The previous seal decides who is expected.
-        let Some(previous) = epoch.get_previous().filter(|epoch| self.state.is_sealed(*epoch))
-        else {
-            return seal.filter(|_| epoch == Epoch(0));
+    /// Returns whether the group stops waiting for the members of the closed `epoch`.
+    pub(super) fn is_seal_due(&self, epoch: Epoch, open: &EpochState) -> bool {
+        // The previous seal decides who is expected. A fenced group makes none.
+        let has_ended = |epoch: &Epoch| self.state.is_sealed(*epoch) || self.is_fenced(*epoch);
+        let Some(previous) = epoch.get_previous().filter(has_ended) else {
+            return epoch == Epoch(0);
         };
         let configuration = self.consortium.get_configuration(epoch);
         let (timing, elapsed_ms) = (configuration.timing, self.get_millis_since_close(epoch));
-        if open.accepted.len() == configuration.members.len()
+        let certified = BTreeMap::from_iter(open.list_certified().map(|(name, _, gap)| (name, gap)));
+        if certified.len() == configuration.members.len()
             || elapsed_ms >= timing.max_seal_deadline_ms
         {
-            return seal;
+            return true;
         }
         let missing = configuration.members.keys().filter(|&name| {
-            !open.accepted.contains_key(name)
+            !certified.contains_key(name)
                 && !open.participation.abstained.contains(name)
                 && self.state.is_expected(epoch, name)
         });
-        let has_enough_contributors = open.accepted.len() - count_partial_members(&open.gaps)
-            >= configuration.min_contributors;
+        let full_count = certified.values().filter(|&&gap| gap != Some(Gap::Epoch)).count();
+        let has_enough_contributors = full_count >= configuration.min_contributors;
         let tolerated_count = match has_enough_contributors {
             true => get_tolerated_count(configuration.members.len()),
             false => 0,
         };
-        let are_few_missing = || missing.clone().nth(tolerated_count).is_none();
         // After a start, an outage or an abort, absence from the previous epoch says nothing.
-        let is_expectation_reliable =
-            self.state.find_participation(previous).is_some_and(|known| known.has_own_seal)
-                && (self.state.find_accepted(previous))
-                    .is_some_and(|accepted| accepted.len() >= configuration.min_contributors);
+        let is_expectation_reliable = self.state.find_participation(previous).is_some_and(|known| {
+            known.is_complete && known.uploaded.len() >= configuration.min_contributors
+        });
         if has_enough_contributors
             && is_expectation_reliable
             && missing.clone().all(|name| self.state.is_straggler(epoch, name))
-            && are_few_missing()
+            && missing.clone().nth(tolerated_count).is_none()
         {
-            return seal;
+            return true;
         }
         if elapsed_ms < timing.seal_deadline_ms
             || self.leadership_millis < timing.seal_deadline_ms / NEW_LEADER_DELAY_DIVISOR
         {
-            return None;
+            return false;
         }
-        if are_few_missing() {
-            return seal;
-        }
-        let manifest = self.build_manifest(epoch, open).filter(|manifest| {
-            has_free_slot && !self.may_omit_acknowledged_member(manifest, open)
-        })?;
-        let mut excluded = missing.filter(|name| !manifest.contributors.contains_key(name));
-        let accepted_count = open.accepted.len();
-        (excluded.nth(tolerated_count).is_none())
-            .then_some(Record::SealWithManifest { manifest, accepted_count })
+        let mut missing = missing.filter(|name| !self.is_sealed_by_all_others(epoch, name));
+        let awaits_certificate = elapsed_ms < timing.seal_deadline_ms + CERTIFICATE_TIMEOUT_MILLIS
+            && missing.clone().any(|name| open.accepted.contains_key(name));
+        !awaits_certificate && missing.nth(tolerated_count).is_none()
+    }
+
+    fn is_sealed_by_all_others(&self, epoch: Epoch, member: &Name) -> bool {
+        self.list_other_groups(epoch).into_iter().all(|group| {
+            self.store.find_seal(epoch, group).is_some_and(|it| it.contributors.contains_key(member))
+        })
     }
 }

@@ -6,56 +6,25 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LocalVote, Participation, Record, Roster, UnsignedEntry};
-use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome};
+use super::{EpochState, Participation, Record, Roster, UnsignedEntry};
+use crate::acceptance::AcceptanceCertificate;
+use crate::agreement::{AgreementRecord, Instance};
+use crate::ledger::{ChainHead, Entry, Manifest, Outcome};
+use crate::restart::Fence;
 use crate::submission::Verdict;
-use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, Name, PerGroup};
+use crate::{Consortium, Digest, Epoch, GroupId, Name, PerGroup};
 
 /// How many epochs past the ledger head a group keeps state for. It bounds memory while the
 /// ledger is blocked, and is the batch size in which the epochs of an outage are failed.
 pub const EPOCH_WINDOW: u64 = 256;
 
-/// A group's progress on an epoch that is not final.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EpochState {
-    pub accepted: Contributors,
-    /// Of the members in `accepted`.
-    pub gaps: Gaps,
-    pub participation: Participation,
-    /// Set by `Seal`, and also by `Vote` and `Finalize`.
-    pub is_sealed: bool,
-    pub manifest: Option<Arc<Manifest>>,
-    pub vote: Option<LocalVote>,
-    pub unsigned_entry: Option<UnsignedEntry>,
-}
-
-impl EpochState {
-    /// Returns the outcome that the group voted to commit.
-    pub fn get_committed_outcome(&self) -> Option<Outcome> {
-        let manifest = self.manifest.clone()?;
-        match self.vote? {
-            LocalVote::Publish { body_hash } => Some(Outcome::Published { manifest, body_hash }),
-            LocalVote::Withhold => Some(Outcome::Withheld { manifest }),
-            LocalVote::Abort(_) => None,
-        }
-    }
-
-    /// Returns whether the epoch can only fail, because this group will never sign a result.
-    pub fn is_abandoned(&self) -> bool {
-        matches!(self.vote, Some(LocalVote::Abort(_)))
-            || self
-                .unsigned_entry
-                .as_ref()
-                .is_some_and(|unsigned_entry| unsigned_entry.outcome == Outcome::Failed)
-    }
-}
-
 /// A final epoch, kept until nodes have stored its entry and late members have had their answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FinalEpoch {
     pub entry: Entry,
-    pub accepted: Contributors,
     pub participation: Participation,
+    /// Whether the entry names a result body that is not known to be durable in this group.
+    pub lacks_body: bool,
 }
 
 /// The replicated state of one group. Cloning it is cheap.
@@ -66,6 +35,8 @@ pub struct GroupState {
     pub(super) final_epochs: BTreeMap<Epoch, Arc<FinalEpoch>>,
     pub(super) rosters: PerGroup<Arc<Roster>>,
     pub(super) logical_millis: u64,
+    pub(super) fence: Fence,
+    pub(super) is_in_maintenance: bool,
 }
 
 impl GroupState {
@@ -76,64 +47,71 @@ impl GroupState {
             final_epochs: BTreeMap::new(),
             rosters: PerGroup::default(),
             logical_millis: 0,
+            fence: Fence::default(),
+            is_in_maintenance: false,
         }
-    }
-
-    /// Returns the open epochs that may still get a result under another version than `consortium`
-    /// has for them.
-    pub fn list_conflicting_epochs<'a>(
-        &'a self,
-        consortium: &'a Consortium,
-    ) -> impl Iterator<Item = (Epoch, &'a EpochState)> {
-        self.open_epochs.iter().map(|(&epoch, open)| (epoch, &**open)).filter(|(epoch, open)| {
-            let expected_hash = consortium.get_configuration_hash(*epoch);
-            let manifest = open.manifest.as_ref().filter(|_| !open.is_abandoned());
-            manifest.is_some_and(|manifest| manifest.configuration_hash != expected_hash)
-        })
     }
 
     /// Applies a committed record. Depends on nothing but the state and the record.
     pub fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Accept { epoch, member, submission_id, gap } => {
-                self.accept_submission(epoch, member, submission_id, gap);
+            Record::Accept { epoch, member, submission_id, is_timely } => {
+                if is_timely {
+                    self.record_timely_upload(epoch, member.clone());
+                }
+                if self.is_accepting(epoch) {
+                    self.update_epoch(epoch, |open| {
+                        open.accepted.entry(member).or_insert(submission_id);
+                    });
+                }
             }
-            Record::Announce { epoch, member } => self.update_epoch(epoch, |state| {
-                state.participation.announced.insert(member);
+            Record::Certify { certificate, is_timely } => {
+                let AcceptanceCertificate { epoch, ref member, submission_id, .. } = *certificate;
+                if is_timely || !self.is_sealed(epoch) {
+                    self.record_timely_upload(epoch, member.clone());
+                }
+                let key = (member.clone(), submission_id);
+                self.update_epoch(epoch, |open| {
+                    open.certificates.entry(key).or_insert(certificate);
+                });
+            }
+            Record::Announce { epoch, member } => self.update_epoch(epoch, |open| {
+                open.participation.announced.insert(member);
             }),
             Record::Abstain { epoch, member } => {
                 self.update_participation(epoch, |participation| {
                     participation.abstained.insert(member);
                 })
             }
-            Record::Seal { epoch } => self.update_epoch(epoch, |state| {
-                state.participation.has_own_seal |= !state.is_sealed;
-                state.is_sealed = true;
+            Record::Seal { epoch, configuration_hash } => {
+                self.update_epoch(epoch, |open| open.seal_submissions(epoch, configuration_hash));
+            }
+            Record::AddManifest(manifest) => self.update_epoch(manifest.epoch, |open| {
+                open.add_manifest(manifest);
             }),
-            Record::SealWithManifest { manifest, accepted_count } => {
-                if self.find_accepted(manifest.epoch).map_or(0, BTreeMap::len) == accepted_count {
-                    self.apply_record(Record::Seal { epoch: manifest.epoch });
-                    self.apply_record(Record::Manifest(manifest));
+            Record::AddFailureVotes { epoch, votes } => {
+                self.update_epoch(epoch, |open| open.failure_votes = votes);
+            }
+            Record::Agree { instance: Instance { epoch, subject }, record } => {
+                let is_decision = matches!(record, AgreementRecord::Decide(_));
+                self.update_epoch(epoch, |open| open.apply_agreement_record(subject, record));
+                if is_decision {
+                    self.approve_entries_from(epoch);
                 }
             }
-            Record::Abbreviated(record) => {
-                if let Some(record) = self.expand_record(record) {
-                    self.apply_record(record);
-                }
-            }
-            Record::Manifest(manifest) => self.update_epoch(manifest.epoch, |state| {
-                if state.is_sealed && state.vote.is_none() && state.unsigned_entry.is_none() {
-                    state.manifest.get_or_insert(manifest);
-                }
+            Record::Admit { epoch } => self.update_epoch(epoch, |open| {
+                open.manifest = open.find_decided_manifest().cloned();
             }),
-            Record::Vote { epoch, vote } => self.update_epoch(epoch, |state| {
-                if state.manifest.is_some() || matches!(vote, LocalVote::Abort(_)) {
-                    state.is_sealed = true;
-                    state.vote.get_or_insert(vote);
-                }
-            }),
-            Record::Finalize(unsigned_entry) => self.finalize_epoch(unsigned_entry),
+            Record::StoreBody { epoch, body_hash } => self.record_stored_body(epoch, body_hash),
+            Record::Vote { epoch, vote } => self.update_epoch(epoch, |open| open.cast_vote(vote)),
             Record::Adopt(entry) => self.adopt_entry(entry),
+            Record::AdoptApproved { epoch, hash, signatures } => {
+                if let Some(approved) = self.find_approved_entry(epoch, hash) {
+                    let (UnsignedEntry { previous_hash, outcome, .. }, votes) =
+                        (approved.clone(), Vec::new());
+                    self.adopt_entry(Entry { epoch, previous_hash, outcome, hash, signatures, votes });
+                }
+            }
             Record::Resume(entry) => self.resume_at_entry(entry),
             Record::Compact { epoch } => self.final_epochs = self.final_epochs.split_off(&epoch),
             Record::SetRoster { group, roster } => {
@@ -144,10 +122,30 @@ impl GroupState {
             Record::AdvanceClock { unix_millis } => {
                 self.logical_millis = self.logical_millis.max(unix_millis);
             }
+            Record::Legacy(record) => self.apply_legacy_record(record),
+            Record::Fence(record) => self.fence.apply_record(record),
+            Record::SetMaintenance(is_in_maintenance) => self.is_in_maintenance = is_in_maintenance,
         }
     }
 
-    fn update_epoch(&mut self, epoch: Epoch, update: impl FnOnce(&mut EpochState)) {
+    /// Returns a record with the same effect on this state, which must be committed, and on later
+    /// ones. A manifest of 1,000 members has 38 KB, which the log need not repeat.
+    pub fn abbreviate_record(&self, record: Record) -> Record {
+        match record {
+            Record::Adopt(Entry { epoch, hash, signatures, votes, .. })
+                if votes.is_empty() && self.find_approved_entry(epoch, hash).is_some() =>
+            {
+                Record::AdoptApproved { epoch, hash, signatures }
+            }
+            record => record,
+        }
+    }
+
+    fn find_approved_entry(&self, epoch: Epoch, hash: Digest) -> Option<&UnsignedEntry> {
+        self.open_epochs.get(&epoch)?.unsigned_entry.as_ref().filter(|entry| entry.hash == hash)
+    }
+
+    pub(super) fn update_epoch(&mut self, epoch: Epoch, update: impl FnOnce(&mut EpochState)) {
         if self.get_window().contains(&epoch) {
             update(Arc::make_mut(self.open_epochs.entry(epoch).or_default()));
         }
@@ -156,52 +154,76 @@ impl GroupState {
     fn update_participation(&mut self, epoch: Epoch, update: impl FnOnce(&mut Participation)) {
         match self.final_epochs.get_mut(&epoch) {
             Some(state) => update(&mut Arc::make_mut(state).participation),
-            None => self.update_epoch(epoch, |state| update(&mut state.participation)),
+            None => self.update_epoch(epoch, |open| update(&mut open.participation)),
         }
     }
 
-    fn accept_submission(&mut self, epoch: Epoch, member: Name, id: Digest, gap: Option<Gap>) {
-        if self.find_accepted(epoch).is_some_and(|accepted| accepted.contains_key(&member)) {
-            return;
-        }
-        if self.is_sealed(epoch) {
-            return self.update_participation(epoch, |participation| {
-                participation.refused.insert(member);
-            });
-        }
-        self.update_epoch(epoch, |state| {
-            state.gaps.extend(gap.map(|gap| (member.clone(), gap)));
-            state.accepted.insert(member, id);
+    pub(super) fn record_timely_upload(&mut self, epoch: Epoch, member: Name) {
+        self.update_participation(epoch, |participation| {
+            participation.uploaded.insert(member);
         });
     }
 
-    fn finalize_epoch(&mut self, unsigned_entry: UnsignedEntry) {
-        if self.find_previous_hash(unsigned_entry.epoch) != Some(unsigned_entry.previous_hash) {
-            return;
-        }
-        self.update_epoch(unsigned_entry.epoch, |state| {
-            if unsigned_entry.outcome == Outcome::Failed
-                || state.get_committed_outcome().as_ref() == Some(&unsigned_entry.outcome)
-            {
-                state.is_sealed = true;
-                state.unsigned_entry.get_or_insert(unsigned_entry);
+    fn record_stored_body(&mut self, epoch: Epoch, body_hash: Digest) {
+        match self.final_epochs.get_mut(&epoch) {
+            Some(state) if state.entry.outcome.get_body_hash() == Some(body_hash) => {
+                Arc::make_mut(state).lacks_body = false;
             }
-        });
+            _ => self.update_epoch(epoch, |open| {
+                open.stored_bodies.insert(body_hash);
+            }),
+        }
+    }
+
+    /// Approves the entry of each epoch whose outcome, and all earlier outcomes, are decided.
+    fn approve_entries_from(&mut self, mut epoch: Epoch) {
+        while let Some(previous_hash) = self.find_previous_hash(epoch)
+            && let Some(open) = self.open_epochs.get_mut(&epoch)
+        {
+            if open.unsigned_entry.is_none()
+                && let Some(value) = open.outcome_agreement.get_decided_value()
+                && let Some(outcome) = open.find_outcome(value)
+            {
+                let entry = UnsignedEntry::new(epoch, previous_hash, outcome);
+                Arc::make_mut(open).unsigned_entry = Some(entry);
+            }
+            epoch = epoch + 1;
+        }
+    }
+
+    /// Returns the hash that the entry of `epoch` must chain to, once that is certain. Only in a
+    /// legacy epoch can the group have approved a result that is not decided.
+    pub(super) fn find_previous_hash(&self, epoch: Epoch) -> Option<Digest> {
+        if epoch == self.head.next_epoch {
+            return Some(self.head.hash);
+        }
+        let previous = self.open_epochs.get(&epoch.get_previous()?)?;
+        let entry = previous.unsigned_entry.as_ref()?;
+        let decided = previous.outcome_agreement.get_decided_value();
+        let is_certain = entry.outcome == Outcome::Failed
+            || decided.and_then(|value| previous.find_outcome(value)).as_ref() == Some(&entry.outcome);
+        is_certain.then_some(entry.hash)
     }
 
     fn adopt_entry(&mut self, entry: Entry) {
         if self.head.check_successor(&entry).is_ok() {
             self.head = entry.get_head();
-            let state = self.open_epochs.remove(&entry.epoch).unwrap_or_default();
-            let EpochState { accepted, participation, .. } = Arc::unwrap_or_clone(state);
+            let open = self.open_epochs.remove(&entry.epoch).unwrap_or_default();
+            let mut participation = open.participation.clone();
+            if let Some(manifest) = entry.outcome.get_manifest() {
+                participation.add_contributors(manifest);
+            }
+            let lacks_body =
+                entry.outcome.get_body_hash().is_some_and(|it| !open.stored_bodies.contains(&it));
             self.final_epochs
-                .insert(entry.epoch, Arc::new(FinalEpoch { entry, accepted, participation }));
+                .insert(entry.epoch, Arc::new(FinalEpoch { entry, participation, lacks_body }));
             self.discard_diverged_entries();
+            self.approve_entries_from(self.head.next_epoch);
         }
     }
 
-    /// A group with old disks may have signed the failure of an epoch that has a result. The entries
-    /// that it has chained to that failure can never follow the head, so it must sign them again.
+    /// Groups with old disks may have decided the failure of an epoch that has a result. The entries
+    /// that they have chained to that failure can never follow the head, so they approve them again.
     fn discard_diverged_entries(&mut self) {
         let next = self.open_epochs.get(&self.head.next_epoch);
         let next_entry = next.and_then(|state| state.unsigned_entry.as_ref());
@@ -219,19 +241,6 @@ impl GroupState {
             self.final_epochs.clear();
         }
         self.adopt_entry(entry);
-    }
-
-    /// Returns the hash that the entry of `epoch` must chain to, once that is certain.
-    ///
-    /// It is certain after a valid entry, and after a failed entry that this group signed: any
-    /// other entry for that epoch would need this group's signature too.
-    pub fn find_previous_hash(&self, epoch: Epoch) -> Option<Digest> {
-        if epoch == self.head.next_epoch {
-            return Some(self.head.hash);
-        }
-        let unsigned_entry =
-            self.open_epochs.get(&epoch.get_previous()?)?.unsigned_entry.as_ref()?;
-        (unsigned_entry.outcome == Outcome::Failed).then(|| unsigned_entry.compute_hash())
     }
 
     pub fn get_head(&self) -> ChainHead {
@@ -261,32 +270,73 @@ impl GroupState {
         self.logical_millis
     }
 
-    /// Returns the submissions that the group accepted, unless it has forgotten `epoch`.
-    pub fn find_accepted(&self, epoch: Epoch) -> Option<&Contributors> {
-        let open = self.open_epochs.get(&epoch).map(|state| &state.accepted);
-        open.or_else(|| self.final_epochs.get(&epoch).map(|state| &state.accepted))
+    pub fn get_fence(&self) -> Fence {
+        self.fence
     }
 
-    /// Returns whether the group accepts no more submissions for `epoch`.
+    pub fn is_in_maintenance(&self) -> bool {
+        self.is_in_maintenance
+    }
+
+    /// Returns the open epochs that may still get a result under another version than `consortium`
+    /// has for them.
+    pub fn list_conflicting_epochs<'a>(
+        &'a self,
+        consortium: &'a Consortium,
+    ) -> impl Iterator<Item = (Epoch, &'a EpochState)> {
+        self.open_epochs.iter().map(|(&epoch, open)| (epoch, &**open)).filter(|(epoch, open)| {
+            let expected_hash = consortium.get_configuration_hash(*epoch);
+            (open.supports_result() || open.vote.is_none() && !open.is_outcome_decided())
+                && (open.find_decided_manifest())
+                    .is_some_and(|manifest| manifest.configuration_hash != expected_hash)
+        })
+    }
+
+    /// Returns the manifest of an open epoch once it is decided, and that of a retained result.
+    pub fn find_decided_manifest(&self, epoch: Epoch) -> Option<&Arc<Manifest>> {
+        match self.open_epochs.get(&epoch) {
+            Some(open) => open.find_decided_manifest(),
+            None => self.final_epochs.get(&epoch)?.entry.outcome.get_manifest(),
+        }
+    }
+
+    /// Returns whether the group has stopped waiting for the submissions of `epoch`.
     pub fn is_sealed(&self, epoch: Epoch) -> bool {
         epoch < self.head.next_epoch
-            || self.open_epochs.get(&epoch).is_some_and(|state| state.is_sealed)
+            || self.open_epochs.get(&epoch).is_some_and(|open| open.is_sealed)
     }
 
-    /// Returns whether the shares of `epoch` can be deleted.
+    /// Returns whether a further submission can still become a contributor to `epoch`. A group
+    /// accepts even after its own seal, because the other groups may still be waiting.
+    pub fn is_accepting(&self, epoch: Epoch) -> bool {
+        !self.are_shares_obsolete(epoch) && self.find_decided_manifest(epoch).is_none()
+    }
+
+    /// Returns whether the group signs an acceptance for submission `id`, once `epoch` has closed.
+    pub fn is_accepted(&self, epoch: Epoch, member: &Name, id: Digest) -> bool {
+        let open = self.open_epochs.get(&epoch).filter(|_| !self.fence.covers(epoch));
+        open.is_some_and(|open| open.accepted.get(member) == Some(&id))
+    }
+
+    pub fn is_certified(&self, epoch: Epoch, member: &Name, id: Digest) -> bool {
+        let open = self.open_epochs.get(&epoch);
+        open.is_some_and(|open| open.certificates.contains_key(&(member.clone(), id)))
+    }
+
+    /// Returns whether the shares of `epoch` can be deleted. An abort vote does not allow that,
+    /// because the other groups may still need them.
     pub fn are_shares_obsolete(&self, epoch: Epoch) -> bool {
         epoch < self.head.next_epoch
-            || self.open_epochs.get(&epoch).is_some_and(|state| state.is_abandoned())
+            || self.open_epochs.get(&epoch).is_some_and(|open| open.is_outcome_decided())
     }
 
-    /// Returns the permanent verdict on a submission, unless there is none yet or the group has
-    /// forgotten `epoch`.
+    /// Returns the permanent verdict on a submission, which follows from the decided manifest.
     pub fn find_verdict(&self, epoch: Epoch, member: &Name, id: Digest) -> Option<Verdict> {
-        match self.find_accepted(epoch)?.get(member) {
-            Some(accepted_id) if *accepted_id == id => Some(Verdict::Accepted),
-            Some(_) => Some(Verdict::Conflict),
-            None => self.is_sealed(epoch).then_some(Verdict::Late),
-        }
+        Some(match self.find_decided_manifest(epoch)?.contributors.get(member) {
+            Some(counted_id) if *counted_id == id => Verdict::Accepted,
+            Some(_) => Verdict::Conflict,
+            None => Verdict::Late,
+        })
     }
 
     /// Returns `None` if the group has no record of `epoch`, or has forgotten it.

@@ -1,24 +1,34 @@
-//! The verified statements of all three groups, as one node has received them. Volatile.
+//! The verified statements of all groups, as one node has received them. Volatile.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, LazyLock};
 
-use super::{EpochStatements, GroupState, Roster, Seal, StatementError, StatementSet};
-use crate::ledger::{Entry, Vote};
-use crate::{Consortium, Digest, Epoch, GroupId, PerGroup, Signature, Signed};
+use super::{Certificates, EpochStatements, GroupState, Roster, StatementError, StatementSet};
+use crate::acceptance::AcceptanceCertificate;
+use crate::agreement::{Instance, InstanceStatements};
+use crate::ledger::{Entry, Manifest, Vote};
+use crate::restart::Fence;
+use crate::{Consortium, Digest, Epoch, GroupId, Name, PerGroup, Signature, Signed};
 
+static NO_STATEMENTS: LazyLock<EpochStatements> = LazyLock::new(EpochStatements::default);
+
+/// Keeps only each group's newest statements, so a faulty group cannot make it grow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct StatementStore {
     statements: BTreeMap<Epoch, PerGroup<Arc<EpochStatements>>>,
+    certificates: BTreeMap<Epoch, Certificates>,
     entries: BTreeMap<Epoch, Entry>,
     rosters: PerGroup<Arc<Roster>>,
-    restart_epochs: PerGroup<Epoch>,
+    fence_end_epochs: PerGroup<Option<Epoch>>,
+    /// This group's fence when `fence_end_epochs` arrived. A report from before a restart of this group
+    /// is void, because its sender may have restarted too.
+    own_fence: Fence,
 }
 
 impl StatementStore {
-    /// Verifies and keeps what `statement set` adds within the window of `state`. The transport must
-    /// have authenticated `sender`.
+    /// Verifies and keeps what `statement_set` adds within the window of `state`, apart from its
+    /// `certificates`. The transport must have authenticated `sender`.
     pub fn receive_statement_set(
         &mut self,
         sender: GroupId,
@@ -35,10 +45,9 @@ impl StatementStore {
                 // The sender may be the successor of the group whose statements are here.
                 self.statements.values_mut().for_each(|known| known[sender] = Arc::default());
                 self.rosters[sender] = statement_set.roster.clone();
-                self.restart_epochs[sender] = Epoch::default();
             }
         }
-        self.restart_epochs[sender] = self.restart_epochs[sender].max(statement_set.restart_epoch);
+        self.insert_fence_report(sender, statement_set.fence_end_epoch, state);
         // An entry may be unverifiable only because this node lacks a configuration version, so
         // it does not invalidate the statements beside it.
         if let Some(entry) = &statement_set.last_entry
@@ -49,12 +58,47 @@ impl StatementStore {
             self.entries.insert(entry.epoch, entry.clone());
         }
         for (&epoch, statements) in statement_set.epochs.range(state.get_window()) {
-            if self.statements.get(&epoch).is_none_or(|known| known[sender] != *statements) {
-                statements.verify_signatures(sender, epoch, consortium)?;
+            let known = self.get_statements(epoch, sender);
+            if *known != **statements {
+                statements.verify_signatures(known, sender, epoch, consortium)?;
                 self.insert_statements(sender, epoch, statements);
             }
         }
         Ok(())
+    }
+
+    /// Returns those of `certificates` that are for distinct submissions of which neither this store
+    /// nor `state` has a certificate.
+    pub fn select_new_certificates(
+        &self,
+        certificates: &[Arc<AcceptanceCertificate>],
+        state: &GroupState,
+    ) -> Vec<Arc<AcceptanceCertificate>> {
+        let mut selected = BTreeSet::new();
+        let is_new = |certificate: &&Arc<AcceptanceCertificate>| {
+            let AcceptanceCertificate { epoch, ref member, submission_id, .. } = ***certificate;
+            let key = (member.clone(), submission_id);
+            state.get_window().contains(&epoch)
+                && state.is_accepting(epoch)
+                && !state.is_certified(epoch, member, submission_id)
+                && self.find_certificate(epoch, &key).is_none()
+                && selected.insert((epoch, key))
+        };
+        certificates.iter().filter(is_new).cloned().collect()
+    }
+
+    /// Keeps a verified certificate.
+    pub fn insert_certificate(&mut self, certificate: Arc<AcceptanceCertificate>) {
+        let key = (certificate.member.clone(), certificate.submission_id);
+        self.certificates.entry(certificate.epoch).or_default().insert(key, certificate);
+    }
+
+    /// Keeps the [`StatementSet::fence_end_epoch`] that `sender` has just reported.
+    pub fn insert_fence_report(&mut self, sender: GroupId, end_epoch: Option<Epoch>, state: &GroupState) {
+        if self.own_fence != state.get_fence() {
+            (self.own_fence, self.fence_end_epochs) = (state.get_fence(), PerGroup::default());
+        }
+        self.fence_end_epochs[sender] = end_epoch;
     }
 
     /// Returns the highest generation of a known roster of `sender` that `roster` does not supersede.
@@ -71,7 +115,7 @@ impl StatementStore {
 
     /// Keeps the statements that this node signed itself, for `group`.
     pub fn insert_own_statement_set(&mut self, group: GroupId, statement_set: &StatementSet) {
-        self.restart_epochs[group] = statement_set.restart_epoch;
+        self.statements.values_mut().for_each(|known| known[group] = Arc::default());
         for (&epoch, statements) in &statement_set.epochs {
             self.insert_statements(group, epoch, statements);
         }
@@ -87,29 +131,33 @@ impl StatementStore {
         epoch: Epoch,
         statements: &Arc<EpochStatements>,
     ) {
-        let get_progress = |statements: &EpochStatements| {
-            (statements.approval.is_some(), statements.vote.is_some())
-        };
         let known = &mut self.statements.entry(epoch).or_default()[sender];
-        if get_progress(statements) >= get_progress(known) {
+        if statements.get_progress() >= known.get_progress() {
             *known = statements.clone();
         }
     }
 
     fn discard_epochs_before(&mut self, epoch: Epoch) {
         self.statements = self.statements.split_off(&epoch);
+        self.certificates = self.certificates.split_off(&epoch);
         self.entries = self.entries.split_off(&epoch);
     }
 
-    /// Returns the epochs that both groups other than `group` have not finalized.
-    pub(super) fn list_epochs_open_elsewhere(
+    pub(super) fn list_epochs(&self) -> impl Iterator<Item = (Epoch, &PerGroup<Arc<EpochStatements>>)> {
+        self.statements.iter().map(|(epoch, statements)| (*epoch, statements))
+    }
+
+    fn get_statements(&self, epoch: Epoch, group: GroupId) -> &EpochStatements {
+        self.statements.get(&epoch).map_or(&NO_STATEMENTS, |known| &known[group])
+    }
+
+    pub(super) fn get_instance(
         &self,
-        group: GroupId,
-    ) -> impl Iterator<Item = (Epoch, [&EpochStatements; 2])> {
-        let epochs = self.statements.iter();
-        epochs
-            .map(move |(epoch, known)| (*epoch, group.get_others().map(|other| &*known[other])))
-            .filter(|(_, others)| !others.contains(&&EpochStatements::default()))
+        Instance { epoch, subject }: Instance,
+        consortium: &Consortium,
+    ) -> PerGroup<&InstanceStatements> {
+        let groups = consortium.get_configuration(epoch).get_groups();
+        PerGroup::from_fn(groups, |group| self.get_statements(epoch, group).get_instance(subject))
     }
 
     pub(super) fn get_roster(&self, group: GroupId) -> &Roster {
@@ -120,21 +168,38 @@ impl StatementStore {
         self.entries.get(&epoch)
     }
 
-    pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Seal> {
-        Some(&self.statements.get(&epoch)?[group].seal.as_ref()?.statement)
+    pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Arc<Manifest>> {
+        self.get_statements(epoch, group).find_seal()
     }
 
-    /// Returns whether the seal of `group` has every submission that it accepted for `epoch`.
-    pub(super) fn is_seal_complete(&self, epoch: Epoch, group: GroupId) -> bool {
-        epoch >= self.restart_epochs[group]
+    pub(super) fn find_manifest(&self, epoch: Epoch, hash: Digest) -> Option<&Arc<Manifest>> {
+        self.list_statements(epoch).find_map(|statements| statements.manifests.get(&hash))
     }
 
-    /// Returns all known votes in group order. A lying group may have several.
+    pub(super) fn find_certificate(
+        &self,
+        epoch: Epoch,
+        key: &(Name, Digest),
+    ) -> Option<&Arc<AcceptanceCertificate>> {
+        self.certificates.get(&epoch)?.get(key)
+    }
+
+    /// Returns whether the other `group` is fenced for `epoch`, if it has reported that since the last
+    /// restart in `state`.
+    pub(super) fn find_fence_status(&self, epoch: Epoch, group: GroupId, state: &GroupState) -> Option<bool> {
+        let end_epoch = self.fence_end_epochs[group].filter(|_| self.own_fence == state.get_fence())?;
+        Some(epoch < end_epoch)
+    }
+
+    /// Returns all known votes in group order. A faulty group may have several.
     pub(super) fn list_votes(&self, epoch: Epoch) -> Vec<Signed<Vote>> {
-        let statements = self.list_statements(epoch);
-        let mut votes: Vec<_> = statements.flat_map(EpochStatements::list_votes).cloned().collect();
+        let mut votes = Vec::<Signed<Vote>>::new();
+        for vote in self.list_statements(epoch).flat_map(EpochStatements::list_votes) {
+            if votes.iter().all(|known| known.statement != vote.statement) {
+                votes.push(vote.clone());
+            }
+        }
         votes.sort_by_key(|vote| vote.group);
-        votes.dedup_by_key(|vote| vote.statement);
         votes
     }
 
@@ -150,7 +215,6 @@ impl StatementStore {
     }
 
     fn list_statements(&self, epoch: Epoch) -> impl Iterator<Item = &EpochStatements> {
-        let groups = self.statements.get(&epoch).into_iter().flat_map(PerGroup::iter_by_group);
-        groups.map(|(_, statements)| statements.as_ref())
+        self.statements.get(&epoch).into_iter().flat_map(PerGroup::iter_values).map(Arc::as_ref)
     }
 }

@@ -5,42 +5,29 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EPOCH_WINDOW, EpochState, GroupState, LocalVote, Roster};
+use super::{EPOCH_WINDOW, Roster};
+use crate::acceptance::{AcceptanceCertificate, CertificateError};
+use crate::agreement::{Instance, InstanceStatements, Subject};
 use crate::config::MAX_MEMBER_COUNT;
-use crate::ledger::{Contributors, Decision, Entry, EntryApproval, Vote};
+use crate::ledger::{Entry, EntryApproval, Manifest, Vote};
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Epoch, Gaps, GroupId, Keyring, Party, SignatureError, Signed, Statement};
+use crate::{Consortium, Digest, Epoch, GroupId, MAX_GROUP_COUNT, SignatureError, Signed};
 
-/// The submissions that a group accepted for an epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seal {
-    pub epoch: Epoch,
-    pub group: GroupId,
-    pub accepted: Contributors,
-    /// Of the members in `accepted`.
-    pub gaps: Gaps,
-}
+/// Every group's seal, and the sender's own seal and its proposed, prepared and locked manifests.
+const MAX_MANIFEST_COUNT: usize = MAX_GROUP_COUNT + 4;
 
-impl Statement for Seal {
-    const CONTEXT: &'static str = "sodalis seal v1";
-
-    fn get_epoch(&self) -> Epoch {
-        self.epoch
-    }
-
-    fn get_signer(&self) -> Party {
-        Party::Group(self.group)
-    }
-}
-
-/// One group's statements about one epoch.
+/// One group's statements about one epoch, with the content of the values that they name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EpochStatements {
-    pub seal: Option<Signed<Seal>>,
+    pub manifest: InstanceStatements,
+    /// By hash.
+    pub manifests: BTreeMap<Digest, Arc<Manifest>>,
+    pub outcome: InstanceStatements,
+    /// The input of `outcome` in the form that a failed entry cites, which names an abort's reason.
     pub vote: Option<Signed<Vote>>,
+    /// The votes of any groups that justify a failure.
+    pub failure_votes: Vec<Signed<Vote>>,
     pub approval: Option<Signed<EntryApproval>>,
-    /// The votes that justify `approval`. They reach a group that their signers did not.
-    pub relayed_votes: Vec<Signed<Vote>>,
 }
 
 /// All current statements of a group. Each one repeats its predecessors, so any may be lost.
@@ -48,15 +35,16 @@ pub struct EpochStatements {
 pub struct StatementSet {
     pub roster: Arc<Roster>,
     pub epochs: BTreeMap<Epoch, Arc<EpochStatements>>,
+    /// Those of the submissions on which the seals differ. There are none in a normal epoch.
+    pub certificates: Vec<Arc<AcceptanceCertificate>>,
     /// The group's newest ledger entry, which replaces its statements about that epoch.
     pub last_entry: Option<Entry>,
-    /// The first epoch that closed after a majority of the group's voters last started. The seal of
-    /// an earlier one may lack submissions that the group accepted, if their disks were old.
-    pub restart_epoch: Epoch,
+    /// The first epoch for which the group is not fenced, once it knows that.
+    pub fence_end_epoch: Option<Epoch>,
 }
 
 impl Rpc for StatementSet {
-    const METHOD: &'static str = "group.statements.v1";
+    const METHOD: &'static str = "group.statements.v2";
     const ACCESS: Access = Access::Groups;
     type Response = StatementReceipt;
 }
@@ -77,10 +65,12 @@ pub enum StatementError {
     Oversized,
     #[error("the statement set is from configuration version {0}, which this node lacks")]
     UnknownVersion(u32),
-    #[error("a statement under epoch {0} is oversized, or names another epoch or group")]
+    #[error("a statement under epoch {0} is oversized, or names another epoch, group, view or hash")]
     Misplaced(Epoch),
     #[error(transparent)]
     Signature(#[from] SignatureError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
 }
 
 impl StatementSet {
@@ -97,113 +87,60 @@ impl StatementSet {
 }
 
 impl EpochStatements {
-    /// Checks that `sender` signed these statements about `epoch`, and all relayed votes.
-    pub fn verify_signatures(
+    pub fn get_instance(&self, subject: Subject) -> &InstanceStatements {
+        match subject {
+            Subject::Manifest => &self.manifest,
+            Subject::Outcome => &self.outcome,
+        }
+    }
+
+    /// Returns the submissions that the group has sealed, unless it no longer sends them.
+    pub fn find_seal(&self) -> Option<&Arc<Manifest>> {
+        self.manifests.get(&self.manifest.input.as_ref()?.phase.0.get_manifest_hash()?)
+    }
+
+    /// Checks that these are statements of `sender` about `epoch`. The parts that equal those of
+    /// `verified` are not checked again.
+    pub(super) fn verify_signatures(
         &self,
+        verified: &Self,
         sender: GroupId,
         epoch: Epoch,
         consortium: &Consortium,
     ) -> Result<(), StatementError> {
-        let subjects = [
-            self.seal.as_ref().map(|seal| (seal.group, seal.epoch)),
+        let signers = [
             self.vote.as_ref().map(|vote| (vote.group, vote.epoch)),
             self.approval.as_ref().map(|approval| (approval.group, approval.epoch)),
         ];
-        if subjects.into_iter().flatten().any(|subject| subject != (sender, epoch))
-            || self
-                .seal
-                .as_ref()
-                .is_some_and(|seal| seal.accepted.len().max(seal.gaps.len()) > MAX_MEMBER_COUNT)
-            || self.relayed_votes.len() > GroupId::ALL.len()
-            || self.relayed_votes.iter().any(|vote| vote.epoch != epoch)
+        let is_well_formed = |(hash, manifest): (&Digest, &Arc<Manifest>)| {
+            verified.manifests.get(hash) == Some(manifest)
+                || manifest.epoch == epoch
+                    && manifest.contributors.len().max(manifest.gaps.len()) <= MAX_MEMBER_COUNT
+                    && manifest.compute_hash() == *hash
+        };
+        if signers.into_iter().flatten().any(|signer| signer != (sender, epoch))
+            || self.manifests.len() > MAX_MANIFEST_COUNT
+            || !self.manifests.iter().all(is_well_formed)
+            || self.failure_votes.len() > MAX_GROUP_COUNT
+            || self.failure_votes.iter().any(|vote| vote.epoch != epoch)
         {
             return Err(StatementError::Misplaced(epoch));
         }
-        self.seal.iter().try_for_each(|seal| seal.verify_signature(consortium))?;
+        for subject in [Subject::Manifest, Subject::Outcome] {
+            let (verified, instance) = (verified.get_instance(subject), Instance { epoch, subject });
+            self.get_instance(subject).verify_signatures(verified, sender, instance, consortium)?;
+        }
         self.approval.iter().try_for_each(|approval| approval.verify_signature(consortium))?;
-        Ok(self.list_votes().try_for_each(|vote| vote.verify_signature(consortium))?)
+        let mut new_votes = self.list_votes().filter(|vote| !verified.list_votes().any(|it| it == *vote));
+        Ok(new_votes.try_for_each(|vote| vote.verify_signature(consortium))?)
     }
 
     pub(super) fn list_votes(&self) -> impl Iterator<Item = &Signed<Vote>> {
-        self.vote.iter().chain(&self.relayed_votes)
-    }
-}
-
-/// Signs a group's committed state, and signs an epoch again only after it changes.
-pub struct StatementSigner {
-    group: GroupId,
-    cache: BTreeMap<Epoch, (Arc<EpochState>, Arc<EpochStatements>)>,
-}
-
-impl StatementSigner {
-    pub fn new(group: GroupId) -> Self {
-        Self { group, cache: BTreeMap::new() }
+        self.vote.iter().chain(&self.failure_votes)
     }
 
-    /// Returns the statement set of `state`, which must be committed.
-    pub fn sign_state(
-        &mut self,
-        state: &GroupState,
-        consortium: &Consortium,
-        keyring: &Keyring,
-    ) -> Result<StatementSet, SignatureError> {
-        self.cache = self.cache.split_off(&state.get_head().next_epoch);
-        for (&epoch, current) in state.get_open_epochs().iter().filter(|(_, open)| open.is_sealed) {
-            if self.cache.get(&epoch).is_none_or(|(cached, _)| cached != current) {
-                let statements = self.sign_epoch(epoch, current, consortium, keyring)?;
-                self.cache.insert(epoch, (current.clone(), Arc::new(statements)));
-            }
-        }
-        Ok(StatementSet {
-            roster: state.get_roster(self.group).clone(),
-            epochs: self
-                .cache
-                .iter()
-                .map(|(epoch, (_, signed))| (*epoch, signed.clone()))
-                .collect(),
-            last_entry: state.get_final_epochs().values().last().map(|last| last.entry.clone()),
-            ..StatementSet::default()
-        })
-    }
-
-    fn sign_epoch(
-        &self,
-        epoch: Epoch,
-        state: &EpochState,
-        consortium: &Consortium,
-        keyring: &Keyring,
-    ) -> Result<EpochStatements, SignatureError> {
-        let group = self.group;
-        // An evaluation completes only after every group has used this seal for its manifest.
-        let is_evaluated = matches!(state.vote, Some(LocalVote::Publish { .. }));
-        let seal = (!state.is_abandoned() && !is_evaluated).then(|| Seal {
-            epoch,
-            group,
-            accepted: state.accepted.clone(),
-            gaps: state.gaps.clone(),
-        });
-        let decision = match state.vote {
-            Some(LocalVote::Abort(reason)) => Some(Decision::Abort(reason)),
-            _ => state
-                .get_committed_outcome()
-                .map(|outcome| Decision::Commit(outcome.compute_hash())),
-        };
-        let vote = decision.map(|decision| Vote { epoch, group, decision });
-        let unsigned_entry = state.unsigned_entry.as_ref();
-        let approval = unsigned_entry.map(|unsigned_entry| EntryApproval {
-            epoch,
-            group,
-            entry_hash: unsigned_entry.compute_hash(),
-        });
-        Ok(EpochStatements {
-            seal: seal.map(|seal| keyring.sign_statement(seal, consortium)).transpose()?,
-            vote: vote.map(|vote| keyring.sign_statement(vote, consortium)).transpose()?,
-            approval: approval
-                .map(|approval| keyring.sign_statement(approval, consortium))
-                .transpose()?,
-            relayed_votes: unsigned_entry
-                .map(|unsigned_entry| unsigned_entry.votes.clone())
-                .unwrap_or_default(),
-        })
+    /// Returns a value that never decreases from one of a group's statement sets to the next.
+    pub(super) fn get_progress(&self) -> impl Ord + use<> {
+        (self.approval.is_some(), self.outcome.get_progress(), self.manifest.get_progress())
     }
 }

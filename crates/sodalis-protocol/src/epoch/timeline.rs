@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::Planner;
+use crate::agreement::{Instance, Subject};
 use crate::rpc::{Access, Rpc};
 use crate::{Epoch, GroupId, Name};
 
@@ -14,6 +15,7 @@ use crate::{Epoch, GroupId, Name};
 pub enum Stage {
     Submissions,
     Seal(GroupId),
+    Manifest,
     Slot,
     Evaluation,
     Vote(GroupId),
@@ -27,6 +29,7 @@ impl fmt::Display for Stage {
         match self {
             Self::Submissions => formatter.write_str("submissions"),
             Self::Seal(group) => write!(formatter, "the seal of group {group}"),
+            Self::Manifest => formatter.write_str("the agreement on the manifest"),
             Self::Slot => formatter.write_str("an evaluation slot"),
             Self::Evaluation => formatter.write_str("the evaluation"),
             Self::Vote(group) => write!(formatter, "the vote of group {group}"),
@@ -102,18 +105,24 @@ impl Planner<'_> {
         else {
             return Stage::Submissions;
         };
-        let mut others = self.group.get_others().into_iter();
-        if open.unsigned_entry.is_some() {
+        let quorum = self.consortium.get_configuration(epoch).get_quorums().certificate;
+        // Names a group only if no quorum is complete without it.
+        let find_awaited = |subject| {
+            let statements = self.store.get_instance(Instance { epoch, subject }, self.consortium);
+            let others = self.list_other_groups(epoch).into_iter();
+            let missing = Vec::from_iter(others.filter(|&group| statements[group].input.is_none()));
+            missing.first().copied().filter(|_| statements.get_groups().len() - missing.len() < quorum)
+        };
+        if open.is_outcome_decided() {
             Stage::Signatures
         } else if open.vote.is_some() {
-            let votes = self.store.list_votes(epoch);
-            let awaited = others.find(|&group| votes.iter().all(|vote| vote.group != group));
-            awaited.map_or(Stage::Signatures, Stage::Vote)
+            find_awaited(Subject::Outcome).map_or(Stage::Signatures, Stage::Vote)
         } else if open.manifest.is_some() {
             Stage::Evaluation
+        } else if open.decided_manifest_hash.is_some() {
+            Stage::Slot
         } else {
-            let awaited = others.find(|&group| self.store.find_seal(epoch, group).is_none());
-            awaited.map_or(Stage::Slot, Stage::Seal)
+            find_awaited(Subject::Manifest).map_or(Stage::Manifest, Stage::Seal)
         }
     }
 }

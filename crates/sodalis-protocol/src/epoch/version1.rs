@@ -1,17 +1,15 @@
 //! The records and snapshots that release 0.1.0 stored. These types never change.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use serde::Deserialize;
 
-use super::{
-    EpochState, FinalEpoch, GroupState, LocalVote, Participation, Record, Roster, RosterNode,
-    UnsignedEntry,
-};
+use super::version2::{self, LegacyEntry, LegacyRecord, StoredParticipation};
+use super::{GroupState, LocalVote, Record, Roster, RosterNode};
 use crate::ledger::{BasicManifest, ChainHead, Contributors, Entry};
 use crate::rpc::{DecodeError, decode_value};
-use crate::{Digest, Epoch, Gaps, GroupId, Name, PerGroup};
+use crate::version2::PerGroup;
+use crate::{Digest, Epoch, Gaps, GroupId, Name};
 
 #[derive(Deserialize)]
 enum StoredRecord {
@@ -20,7 +18,7 @@ enum StoredRecord {
     Seal { epoch: Epoch },
     Manifest(BasicManifest<'static>),
     Vote { epoch: Epoch, vote: LocalVote },
-    Finalize(UnsignedEntry),
+    Finalize(LegacyEntry),
     Adopt(Entry),
     Resume(Entry),
     Compact { epoch: Epoch },
@@ -42,7 +40,7 @@ struct StoredEpoch {
     is_sealed: bool,
     manifest: Option<BasicManifest<'static>>,
     vote: Option<LocalVote>,
-    unsigned_entry: Option<UnsignedEntry>,
+    unsigned_entry: Option<LegacyEntry>,
 }
 
 #[derive(Deserialize)]
@@ -57,13 +55,13 @@ struct StoredState {
 pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
     let convert_record = |record| match record {
         StoredRecord::Accept { epoch, member, submission_id } => {
-            Record::Accept { epoch, member, submission_id, gap: None }
+            Record::Legacy(LegacyRecord::Accept { epoch, member, submission_id })
         }
         StoredRecord::Announce { epoch, member } => Record::Announce { epoch, member },
-        StoredRecord::Seal { epoch } => Record::Seal { epoch },
-        StoredRecord::Manifest(manifest) => Record::Manifest(manifest.into()),
+        StoredRecord::Seal { epoch } => Record::Legacy(LegacyRecord::Seal { epoch }),
+        StoredRecord::Manifest(manifest) => Record::Legacy(LegacyRecord::Manifest { manifest: manifest.into(), accepted_count: None }),
         StoredRecord::Vote { epoch, vote } => Record::Vote { epoch, vote },
-        StoredRecord::Finalize(unsigned_entry) => Record::Finalize(unsigned_entry),
+        StoredRecord::Finalize(entry) => Record::Legacy(LegacyRecord::Finalize(entry)),
         StoredRecord::Adopt(entry) => Record::Adopt(entry),
         StoredRecord::Resume(entry) => Record::Resume(entry),
         StoredRecord::Compact { epoch } => Record::Compact { epoch },
@@ -80,22 +78,27 @@ pub fn decode_state(bytes: &[u8]) -> Result<GroupState, DecodeError> {
         decode_value(bytes)?;
     let open_epochs = open_epochs.into_iter().map(|(epoch, stored)| {
         let StoredEpoch { accepted, announced, is_sealed, manifest, vote, unsigned_entry } = stored;
-        let participation = Participation { announced, ..Participation::default() };
-        let (manifest, gaps) = (manifest.map(Into::into), Gaps::new());
-        let state =
-            EpochState { accepted, gaps, participation, is_sealed, manifest, vote, unsigned_entry };
-        (epoch, Arc::new(state))
+        let open = version2::StoredEpoch {
+            accepted,
+            _gaps: Gaps::new(),
+            participation: StoredParticipation { announced, ..StoredParticipation::default() },
+            is_sealed,
+            manifest: manifest.map(Into::into),
+            vote,
+            unsigned_entry,
+        };
+        (epoch, open)
     });
-    let final_epochs = final_epochs.into_iter().map(|(epoch, (entry, accepted))| {
-        (epoch, Arc::new(FinalEpoch { entry, accepted, participation: Participation::default() }))
-    });
-    Ok(GroupState {
+    let final_epochs = (final_epochs.into_iter())
+        .map(|(epoch, (entry, accepted))| (epoch, (entry, accepted, Default::default())));
+    let [a, b, c] = [&rosters.a, &rosters.b, &rosters.c].map(convert_roster);
+    Ok(version2::convert_state(version2::StoredState {
         head,
         open_epochs: open_epochs.collect(),
         final_epochs: final_epochs.collect(),
-        rosters: PerGroup::from_fn(|group| Arc::new(convert_roster(&rosters[group]))),
+        rosters: PerGroup { a, b, c },
         logical_millis,
-    })
+    }))
 }
 
 fn convert_roster(stored: &StoredRoster) -> Roster {

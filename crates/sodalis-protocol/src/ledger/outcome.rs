@@ -12,7 +12,10 @@ use crate::{Consortium, Digest, Epoch, Gap, Gaps, Name, count_partial_members, q
 /// Submission ids by member. A member's position in this order is its contributor index.
 pub type Contributors = BTreeMap<Name, Digest>;
 
-/// The inputs of an epoch's evaluation. A group commits at most one per epoch, because the
+/// A member, the id of one of its submissions, and the `gap` of that submission's header.
+pub type Contribution<'a> = (&'a Name, Digest, Option<Gap>);
+
+/// The inputs of an epoch's evaluation. The groups decide at most one per epoch, because the
 /// difference between the results of two member sets would disclose a member's input.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Manifest {
@@ -24,6 +27,24 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// Keeps the lowest id of a member that has several `contributions`, so nobody counts twice.
+    pub fn from_contributions<'a>(
+        epoch: Epoch,
+        configuration_hash: Digest,
+        contributions: impl IntoIterator<Item = Contribution<'a>>,
+    ) -> Self {
+        let mut sorted = Vec::from_iter(contributions);
+        sorted.sort();
+        sorted.dedup_by_key(|(member, ..)| *member);
+        let contributors = sorted.iter().map(|&(member, id, _)| (member.clone(), id)).collect();
+        let gaps = sorted.iter().filter_map(|&(member, _, gap)| Some((member.clone(), gap?)));
+        Self { epoch, configuration_hash, contributors, gaps: gaps.collect() }
+    }
+
+    pub fn list_contributions(&self) -> impl Iterator<Item = Contribution<'_>> {
+        self.contributors.iter().map(|(member, id)| (member, *id, self.gaps.get(member).copied()))
+    }
+
     /// Returns whether the epoch has `min_contributors` full contributors, or else is withheld.
     pub fn is_evaluated(&self, consortium: &Consortium) -> bool {
         self.contributors.len().saturating_sub(count_partial_members(&self.gaps))

@@ -1,0 +1,71 @@
+//! Byzantine agreement among the groups on one value, as a state machine without I/O.
+//!
+//! Each epoch has two [`Instance`]s, one for its manifest and one for its outcome. An instance runs
+//! in numbered views. A quorum's [`Prepare`] statements make a group lock their value and sign
+//! [`Commit`], and a quorum's `Commit` statements of one view decide the value.
+//!
+//! View 0 has no leader: each group prepares its own input. If that decides nothing, the groups sign
+//! a [`ViewChange`], and the next view's leader sends a [`Proposal`].
+//!
+//! A group replicates its [`AgreementState`] and signs only what is committed there, so a new Raft
+//! leader contradicts nothing. The [`AgreementPlanner`] chooses the next [`AgreementRecord`]s.
+
+mod planner;
+mod state;
+mod statements;
+
+use serde::{Deserialize, Serialize};
+
+pub use planner::{AgreementPlanner, ValidValue, ValueRules, get_view_leader};
+pub use state::{AgreementRecord, AgreementState};
+pub use statements::{
+    Certificate, Commit, InstanceStatements, Phase, Prepare, Proposal, SignedPhase, ViewChange,
+    ViewStatement,
+};
+
+use crate::quorum::Quorums;
+use crate::{Digest, Epoch};
+
+pub type View = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subject {
+    Manifest,
+    Outcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Instance {
+    pub epoch: Epoch,
+    pub subject: Subject,
+}
+
+/// What an instance decides. It names its content by hash, so that statements stay small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Value {
+    Manifest(Digest),
+    /// A withheld epoch has no `body_hash`.
+    Result { manifest_hash: Digest, body_hash: Option<Digest> },
+    Failure,
+}
+
+impl Value {
+    /// Returns how many groups sign a certificate for this value.
+    pub fn get_quorum(self, quorums: Quorums) -> usize {
+        if self == Self::Failure { quorums.failure } else { quorums.certificate }
+    }
+
+    pub fn get_manifest_hash(self) -> Option<Digest> {
+        match self {
+            Self::Manifest(manifest_hash) | Self::Result { manifest_hash, .. } => Some(manifest_hash),
+            Self::Failure => None,
+        }
+    }
+
+    pub fn get_body_hash(self) -> Option<Digest> {
+        match self {
+            Self::Result { body_hash, .. } => body_hash,
+            Self::Manifest(_) | Self::Failure => None,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! How a group votes, and how the groups get from their votes to one outcome.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::instance::InstanceRules;
+use super::{EpochState, LocalVote, Plan, Planner, Record};
+use crate::agreement::{
+    AgreementRecord, Instance, Prepare, SignedPhase, Subject, ValidValue, Value, ValueRules,
+};
+use crate::ledger::{AbortReason, Decision, Outcome, Vote, find_failure_votes};
+use crate::quorum::Quorums;
+use crate::{Digest, Epoch, GroupSet, Signed};
+
+/// The result bodies, by epoch and hash, for which the leader must commit a [`Record::StoreBody`]. Each
+/// comes with the other groups that claim to have it.
+pub type MissingBodies = BTreeMap<(Epoch, Digest), GroupSet>;
+
+impl Planner<'_> {
+    /// Adds the records that lead to the decided outcome of the closed `epoch`.
+    pub(super) fn plan_outcome(&self, epoch: Epoch, plan: &mut Plan) {
+        if epoch < self.min_outcome_epoch {
+            return;
+        }
+        let (instance, open) = (Instance { epoch, subject: Subject::Outcome }, plan.get_epoch(epoch));
+        let rules = OutcomeRules::new(self, instance, &open);
+        let proposed_value = self.plan_instance(instance, &rules, plan);
+        if plan.get_epoch(epoch).is_outcome_decided() {
+            return;
+        }
+        if open.vote.is_none()
+            && let Some(vote) = rules.choose_vote()
+        {
+            plan.add_record(Record::Vote { epoch, vote });
+        }
+        let statements = self.store.get_instance(instance, self.consortium);
+        for value in rules.valid_values.iter().map(|valid| valid.value).chain(proposed_value) {
+            if let Some(body_hash) = value.get_body_hash().filter(|_| !rules.is_stored(value)) {
+                let holders = self.list_other_groups(epoch).into_iter().filter(|&group| {
+                    let prepares = [&statements[group].input, &statements[group].prepare];
+                    prepares.into_iter().flatten().any(|prepare| prepare.phase.0 == value)
+                });
+                plan.missing_bodies.insert((epoch, body_hash), holders.collect());
+            }
+        }
+    }
+
+    /// Requests the bodies of the recent results that became final without this group, whose
+    /// receipts for the contributors wait for them.
+    pub(super) fn request_final_bodies(&self, plan: &mut Plan) {
+        for (&epoch, state) in plan.state.get_final_epochs() {
+            if state.lacks_body
+                && !self.is_past_vote_deadline(epoch)
+                && let Some(body_hash) = state.entry.outcome.get_body_hash()
+            {
+                let signers = GroupSet::from_iter(state.entry.signatures.keys().copied());
+                plan.missing_bodies.insert((epoch, body_hash), signers.without(self.group));
+            }
+        }
+    }
+}
+
+struct OutcomeRules<'a> {
+    planner: &'a Planner<'a>,
+    epoch: Epoch,
+    open: &'a EpochState,
+    /// All known votes, those with the most frequent decision first, so that one faulty group of four
+    /// does not choose the reason of a failure.
+    votes: Vec<Signed<Vote>>,
+    valid_values: Vec<ValidValue>,
+}
+
+/// Returns the outcomes that the `votes` of distinct groups make valid, with any failure last.
+///
+/// A result needs an honest group's vote. A failure needs the votes of all groups but one, of which
+/// no two are for the same result.
+fn list_valid_outcomes(votes: &[SignedPhase<Prepare>], quorums: Quorums) -> Vec<Value> {
+    let mut counts = BTreeMap::<Value, usize>::new();
+    votes.iter().for_each(|vote| *counts.entry(vote.phase.0).or_default() += 1);
+    let abort_count = counts.remove(&Value::Failure).unwrap_or(0);
+    let failure = (abort_count + counts.len() >= quorums.failure).then_some(Value::Failure);
+    counts.retain(|_, count| *count >= quorums.one_honest);
+    counts.into_keys().chain(failure).collect()
+}
+
+impl<'a> OutcomeRules<'a> {
+    fn new(planner: &'a Planner<'a>, instance: Instance, open: &'a EpochState) -> Self {
+        let epoch = instance.epoch;
+        let mut votes = planner.store.list_votes(epoch);
+        let decisions = Vec::from_iter(votes.iter().map(|vote| vote.decision));
+        votes.sort_by_key(|vote| Reverse(decisions.iter().filter(|it| **it == vote.decision).count()));
+        let mut rules = Self { planner, epoch, open, votes, valid_values: Vec::new() };
+        let statements = planner.store.get_instance(instance, planner.consortium);
+        let inputs = Vec::from_iter(statements.iter_values().filter_map(|it| it.input.clone()));
+        rules.valid_values = (list_valid_outcomes(&inputs, rules.get_quorums()).into_iter())
+            .filter(|&value| rules.is_usable(value))
+            .map(|value| ValidValue { value, inputs: inputs.clone() })
+            .collect();
+        // Under the old rules, another group may have approved the failure after a single abort.
+        if open.is_legacy {
+            rules.valid_values.reverse();
+        }
+        rules
+    }
+
+    fn get_quorums(&self) -> Quorums {
+        self.planner.consortium.get_configuration(self.epoch).get_quorums()
+    }
+
+    /// Returns the vote that is due before the group's own evaluation has a result.
+    fn choose_vote(&self) -> Option<LocalVote> {
+        let Self { planner, epoch, open, .. } = *self;
+        let stored_values = self.valid_values.iter().filter(|valid| self.is_stored(valid.value));
+        if let Some(body_hash) = stored_values.filter_map(|it| it.value.get_body_hash()).next() {
+            return Some(LocalVote::Publish { body_hash });
+        }
+        if let Some(reason) = self.find_abort_reason_of_others() {
+            return Some(LocalVote::Abort(reason));
+        }
+        let lacks_quorum = open.decided_manifest_hash.is_none()
+            && (open.is_legacy || planner.is_manifest_blocked(epoch));
+        if lacks_quorum || planner.is_past_vote_deadline(epoch) {
+            return Some(LocalVote::Abort(AbortReason::Timeout));
+        }
+        if !open.find_decided_manifest()?.is_evaluated(planner.consortium) {
+            let value = Value::Result { manifest_hash: open.decided_manifest_hash?, body_hash: None };
+            return self.is_usable(value).then_some(LocalVote::Withhold);
+        }
+        (open.manifest.is_none() && planner.is_shed(epoch))
+            .then_some(LocalVote::Abort(AbortReason::Overload))
+    }
+
+    /// Returns a reason if so many other groups have aborted that this group's abort completes a quorum.
+    fn find_abort_reason_of_others(&self) -> Option<AbortReason> {
+        let mut aborts = self.votes.iter().filter_map(|vote| match vote.decision {
+            Decision::Abort(reason) if vote.group != self.planner.group => Some((vote.group, reason)),
+            _ => None,
+        });
+        let group_count = GroupSet::from_iter(aborts.clone().map(|(group, _)| group)).len();
+        let (_, reason) = aborts.next()?;
+        (group_count + 1 >= self.get_quorums().failure).then_some(reason)
+    }
+}
+
+impl ValueRules for OutcomeRules<'_> {
+    fn get_valid_values(&self) -> &[ValidValue] {
+        &self.valid_values
+    }
+
+    fn is_valid(&self, value: Value, inputs: &[SignedPhase<Prepare>]) -> bool {
+        list_valid_outcomes(inputs, self.get_quorums()).contains(&value)
+    }
+
+    fn is_usable(&self, value: Value) -> bool {
+        let Some(outcome) = self.open.find_outcome(value) else { return false };
+        // An entry that an earlier release approved is a permanent lock.
+        self.open.unsigned_entry.as_ref().is_none_or(|approved| approved.outcome == outcome)
+            && match &outcome {
+                Outcome::Published { manifest, .. } | Outcome::Withheld { manifest } => {
+                    manifest.configuration_hash
+                        == self.planner.consortium.get_configuration_hash(self.epoch)
+                }
+                Outcome::Failed => {
+                    self.open.has_content(value) || find_failure_votes(&self.votes).is_some()
+                }
+            }
+    }
+
+    fn is_stored(&self, value: Value) -> bool {
+        value.get_body_hash().is_none_or(|hash| self.open.stored_bodies.contains(&hash))
+    }
+}
+
+impl InstanceRules for OutcomeRules<'_> {
+    fn plan_content(&self, record: &AgreementRecord, plan: &mut Plan) {
+        if record.list_values().contains(&Value::Failure)
+            && !plan.get_epoch(self.epoch).has_content(Value::Failure)
+            && let Some(votes) = find_failure_votes(&self.votes)
+        {
+            plan.add_record(Record::AddFailureVotes { epoch: self.epoch, votes });
+        }
+    }
+
+    fn is_participating(&self) -> bool {
+        true
+    }
+
+    fn list_absent_groups(&self) -> GroupSet {
+        GroupSet::default()
+    }
+}
