@@ -1,60 +1,30 @@
 //! What all parts of a node share.
 
-use std::ops::Deref;
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use sodalis_consensus::{Replica, StateMachine};
+use parking_lot::Mutex;
+use sodalis_consensus::Replica;
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, Roster, version1};
-use sodalis_protocol::rpc::DecodeError;
-use sodalis_protocol::{Consortium, Epoch, GroupId, Keyring, Name, Party};
+use sodalis_protocol::epoch::{GroupState, Record, Roster};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Keyring, Name, Party};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
-use crate::control::Probes;
+use crate::observations::{
+    ClockLimit, DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, StallReports,
+    VoterClocks,
+};
+use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
 use crate::waiting::receive_value;
-
-/// [`GroupState`] as a Raft state machine.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ReplicatedState(pub GroupState);
-
-impl StateMachine for ReplicatedState {
-    type Record = Record;
-
-    const MAX_NODE_COUNT: usize = MAX_NODE_COUNT;
-
-    fn apply(&mut self, record: Record) {
-        self.0.apply_record(record);
-    }
-
-    fn is_urgent(record: &Record) -> bool {
-        record.concerns_all_nodes()
-    }
-
-    fn decode_version1_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
-        version1::decode_records(bytes)
-    }
-
-    fn decode_version1_state(bytes: &[u8]) -> Result<Self, DecodeError> {
-        version1::decode_state(bytes).map(Self)
-    }
-}
-
-impl Deref for ReplicatedState {
-    type Target = GroupState;
-
-    fn deref(&self) -> &GroupState {
-        &self.0
-    }
-}
 
 pub struct NodeContext {
     pub group: GroupId,
@@ -67,8 +37,19 @@ pub struct NodeContext {
     pub consortium: watch::Receiver<Arc<Consortium>>,
     pub replica: Replica<ReplicatedState>,
     pub ledger: Ledger,
-    pub probes: Probes,
     pub ticks: TickClock,
+    pub probes: Probes,
+    pub liveness: Liveness,
+    pub voter_clocks: VoterClocks,
+    pub clock_limit: ClockLimit,
+    pub stall_reports: StallReports,
+    pub speed: OwnSpeed,
+    pub disk_probe: DiskProbe,
+    pub progress: EvaluationProgress,
+    /// When this node's ledger last grew, or the node started.
+    pub ledger_progress_time: Mutex<Option<Instant>>,
+    /// When this node first found that its group is restored.
+    pub restore_time: OnceLock<Instant>,
 }
 
 impl NodeContext {
@@ -128,15 +109,15 @@ impl NodeContext {
     }
 
     /// Returns the Unix time in milliseconds that a majority of the voters' clocks has passed, or
-    /// both other groups' if that is far later. After a suspension it is too early for one round trip,
+    /// two other groups' if that is far later. After a suspension it is too early for one round trip,
     /// so a caller that needs more than a lower bound first awaits `probes::wait_for_current_time`.
     pub fn get_group_millis(&self) -> Result<u64, CallError> {
         let consortium = self.get_consortium();
         match consortium.get_latest().timing.clock {
             ClockKind::System => {
                 let status = self.replica.get_status();
-                self.probes.refresh_stale_time(&status, self.host.get_unix_millis());
-                self.probes.compute_corrected_millis(&status).ok_or_else(|| {
+                self.voter_clocks.refresh_stale_time(&status, self.host.get_unix_millis());
+                self.voter_clocks.compute_corrected_millis(&status).ok_or_else(|| {
                     CallError::from_unavailability("a majority of voters has not answered")
                 })
             }
@@ -145,6 +126,19 @@ impl NodeContext {
                 Ok(self.replica.get_state().get_logical_millis().max(start_millis))
             }
         }
+    }
+
+    /// See [`ClockLimit::limit_millis`].
+    pub fn limit_millis(&self, own_millis: u64) -> u64 {
+        let next_epoch = self.replica.get_state().get_head().next_epoch;
+        let consortium = self.get_consortium();
+        self.clock_limit.limit_millis(own_millis, next_epoch, &consortium, &self.stall_reports)
+    }
+
+    /// See [`ClockLimit::compute_lag_millis`].
+    pub fn compute_lag_millis(&self, own_millis: u64) -> u64 {
+        let next_epoch = self.replica.get_state().get_head().next_epoch;
+        self.clock_limit.compute_lag_millis(own_millis, next_epoch, &self.get_consortium())
     }
 
     /// Returns the time until the close of the first epoch that is not final. It is zero while an
@@ -172,6 +166,19 @@ impl NodeContext {
         let deadline_ms = self.get_consortium().get_configuration(epoch).timing.seal_deadline_ms;
         (self.compute_time_since_close(epoch))
             .is_ok_and(|duration| duration < Duration::from_millis(deadline_ms))
+    }
+
+    pub fn list_other_groups(&self) -> GroupSet {
+        self.consortium.borrow().get_groups().without(self.group)
+    }
+
+    /// Includes the configured endpoints, in case all voters that the roster names are gone.
+    pub fn list_voters(&self, group: GroupId) -> BTreeSet<Peer> {
+        let state = self.replica.get_state();
+        let voters = state.get_roster(group).nodes.iter().filter(|node| node.is_voter);
+        let endpoints = self.get_consortium().list_endpoints(group, self.get_wall_epoch());
+        let addresses = voters.map(|node| node.address.clone()).chain(endpoints);
+        addresses.map(|address| create_peer(group, address)).collect()
     }
 
     /// Returns the live nodes of `group`, or its configured endpoints while none is known.

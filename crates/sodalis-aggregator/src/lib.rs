@@ -1,6 +1,9 @@
 //! An aggregator node: share storage, shard evaluation and the epoch protocol.
 //!
 //! Everything in this crate's logs, metrics and message sizes follows from public values.
+//!
+//! Each layer imports only those before it: `observations`, `context`, the data plane (`store`,
+//! `ingest`, `result` and `evaluation`), `control`, and `node`.
 
 mod config;
 mod context;
@@ -8,6 +11,8 @@ mod control;
 mod evaluation;
 mod ingest;
 mod node;
+mod observations;
+mod replicated_state;
 mod replication;
 mod result;
 mod server;
@@ -18,13 +23,13 @@ mod ticks;
 mod waiting;
 
 pub use config::NodeConfig;
-pub use control::{ChangeNodes, ConfirmRestore, ListDegradedPaths};
+pub use control::{ChangeNodes, ConfirmRestore, ListDegradedPaths, SetMaintenance};
 pub use node::{Node, NodeParameters};
 pub use server::run_node;
 
 /// The data plane's procedures between nodes.
 pub mod peer_api {
-    pub use crate::control::PublishEntries;
+    pub use crate::control::{GetWallTime, PublishEntries};
     pub use crate::evaluation::{DeliverMessages, Hello, Nonce, ShardId};
     pub use crate::ingest::{CheckShards, ForwardShard};
     pub use crate::result::ReportFindings;

@@ -9,14 +9,17 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
+use sodalis_protocol::liveness::LivenessView;
 use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::context::{NodeContext, ReplicatedState};
-use crate::control::{Probes, start_control_plane};
+use crate::context::NodeContext;
+use crate::control::{create_confirmed_clock, start_control_plane};
 use crate::evaluation::start_evaluation;
 use crate::ingest::start_ingest;
+use crate::observations::Liveness;
+use crate::replicated_state::ReplicatedState;
 use crate::stages::StageMetrics;
 use crate::store::start_store;
 use crate::ticks::TickClock;
@@ -54,10 +57,18 @@ impl Node {
         ledger.enable_write_behind();
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
-        let replica =
-            Replica::start_raft(host.clone(), client.clone(), router, replica, initial_state)?;
+        let clock = create_confirmed_clock(group, host.clone(), client.clone(), consortium.clone());
+        let replica = Replica::start_raft(
+            host.clone(),
+            client.clone(),
+            router,
+            replica,
+            initial_state,
+            clock,
+        )?;
         let states = replica.watch_state();
         ledger.observe_group_state(move || states.borrow().0.clone());
+        let liveness = Liveness::new(consortium.borrow().get_groups());
         let context = Arc::new(NodeContext {
             group,
             name,
@@ -69,7 +80,16 @@ impl Node {
             consortium,
             replica,
             ledger: ledger.clone(),
-            probes: Probes::default(),
+            liveness,
+            probes: Default::default(),
+            voter_clocks: Default::default(),
+            clock_limit: Default::default(),
+            stall_reports: Default::default(),
+            speed: Default::default(),
+            disk_probe: Default::default(),
+            progress: Default::default(),
+            ledger_progress_time: Default::default(),
+            restore_time: Default::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { match ledger.enforce_retention(retention).await {} });
@@ -90,11 +110,15 @@ impl Node {
         &self.context.ledger
     }
 
+    pub fn get_liveness(&self) -> Arc<LivenessView> {
+        self.context.liveness.get_view()
+    }
+
     pub fn is_leader(&self) -> bool {
         self.context.replica.get_status().is_leader
     }
 
-    /// Succeeds if the node is live in its group, and knows live nodes of both other groups.
+    /// Succeeds if the node is live in its group, and knows live nodes of two other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
         self.context.check_health()
     }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::Fatal;
@@ -127,6 +128,15 @@ impl<S: StateMachine> RaftInstance<S> {
             return Err(CallError::Unavailable(format!("the log ends before entry {required}")));
         }
         Ok(())
+    }
+
+    /// Returns whether this node has heard from a leader, or as the leader from a majority, within
+    /// `max_age`.
+    pub fn has_leader_contact(&self, max_age: Duration) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let contact = metrics.last_leader_contact.or(metrics.last_quorum_acked);
+        contact.is_some_and(|time| time.elapsed() < max_age)
     }
 
     /// Enables elections once the log is recovered, and reports when the state is current.

@@ -6,6 +6,7 @@
 
 mod batching;
 mod config;
+mod incarnation;
 mod instance;
 mod leader;
 mod messages;
@@ -14,11 +15,11 @@ mod node;
 mod pacing;
 mod recovery;
 mod replica;
-mod restarts;
 mod service;
 mod status;
 mod storage;
 mod succession;
+mod survey;
 mod types;
 
 use serde::Serialize;
@@ -26,8 +27,8 @@ use serde::de::DeserializeOwned;
 use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
+pub use recovery::ConfirmedClock;
 pub use replica::{ProposeError, Replica};
-pub use restarts::MajorityRestarts;
 pub use status::{GroupNode, ReplicaStatus};
 
 /// The replicated state. It is cloned once for each batch of records, so keep it small.
@@ -42,6 +43,10 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// A proposal that is retried across a leader change may commit twice, also after later
     /// proposals, so a repeated record must have no effect.
     fn apply(&mut self, record: Self::Record);
+
+    /// Precedes the first record after a majority of the voters has started. Their disks may have been
+    /// old, so the state may lack committed records. `incarnation` grows with each such start.
+    fn begin_incarnation(&mut self, _incarnation: u64) {}
 
     /// Returns whether learners need `record` as soon as it is committed. They get the others with
     /// the next urgent record, with their own proposal, or within about half a second.

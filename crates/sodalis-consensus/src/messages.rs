@@ -1,7 +1,6 @@
 //! The procedures that the nodes of a group call on each other.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
@@ -11,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use sodalis_base::Name;
 use sodalis_base::rpc::{Access, Lane, Rpc};
 
-use crate::MajorityRestarts;
 use crate::storage::LogSummary;
 use crate::types::{EncodedRecords, LogId, NodeId, RaftTypes, Snapshot, Vote};
 
@@ -56,8 +54,6 @@ pub struct InstallSnapshot {
 /// The recovery query, which a node answers even before it has recovered itself.
 #[derive(Serialize, Deserialize)]
 pub struct QueryLog {
-    /// The restarts that the caller has just found.
-    pub restarts: MajorityRestarts<Duration>,
     /// The caller, and its address among its own configured voters.
     pub voter: Option<(NodeId, String)>,
 }
@@ -67,7 +63,9 @@ pub struct LogReport {
     pub log: LogSummary,
     pub is_leader: bool,
     pub is_caught_up: bool,
-    pub restarts: MajorityRestarts<Duration>,
+    /// Whether the node is a voter, and has recently heard from a leader or, as the leader, from a
+    /// majority. Learners also hear from a leader that has no majority.
+    pub has_leader: bool,
     pub configured_voters: BTreeSet<Name>,
 }
 

@@ -6,14 +6,13 @@ use parking_lot::Mutex;
 use sodalis_host::Host;
 use sodalis_net::CallError;
 use tokio::sync::watch;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::instance::RaftInstance;
 use crate::messages::LogReport;
 use crate::network::Network;
 use crate::storage::{AppliedState, LogStore};
-use crate::{MajorityRestarts, ReplicaConfig, ReplicaStatus, StateMachine};
+use crate::{ConfirmedClock, ReplicaConfig, ReplicaStatus, StateMachine};
 
 pub struct Node<S: StateMachine> {
     pub host: Arc<dyn Host>,
@@ -26,7 +25,7 @@ pub struct Node<S: StateMachine> {
     pub log_store: Mutex<Option<LogStore>>,
     /// Present from the end of recovery until Raft stops.
     pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
-    pub restarts: Mutex<MajorityRestarts<Instant>>,
+    pub confirmed_clock: ConfirmedClock,
     /// Whether this node has applied entries that its group has lost.
     pub is_log_obsolete: watch::Sender<bool>,
     pub shutdown: CancellationToken,
@@ -34,11 +33,15 @@ pub struct Node<S: StateMachine> {
 
 impl<S: StateMachine> Node<S> {
     pub fn create_log_report(&self, log_store: &LogStore) -> LogReport {
+        let is_voter = self.status.borrow().is_voter(&self.config.name);
         LogReport {
             log: log_store.summarize_log(),
             is_leader: self.get_instance().is_ok_and(|instance| instance.raft.is_leader()),
             is_caught_up: self.status.borrow().is_caught_up,
-            restarts: self.restarts.lock().compute_ages(),
+            has_leader: is_voter
+                && (self.get_instance()).is_ok_and(|instance| {
+                    instance.has_leader_contact(self.config.timeouts.election * 2)
+                }),
             configured_voters: self.config.voters.keys().cloned().collect(),
         }
     }

@@ -23,7 +23,7 @@ use crate::pacing::Pacing;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
 use crate::types::{EncodedRecords, NodeId};
-use crate::{ConfigError, MajorityRestarts, ReplicaConfig, ReplicaStatus, StateMachine};
+use crate::{ConfigError, ConfirmedClock, ReplicaConfig, ReplicaStatus, StateMachine};
 
 /// One node's copy of the replicated state. Clones refer to the same replica, which stops
 /// when the last one is dropped.
@@ -53,6 +53,7 @@ impl<S: StateMachine> Replica<S> {
         router: &mut Router,
         config: ReplicaConfig,
         initial_state: S,
+        confirmed_clock: ConfirmedClock,
     ) -> Result<Self, ConfigError> {
         config.validate_fields()?;
         let (config, initial_state) = (Arc::new(config), Arc::new(initial_state));
@@ -73,7 +74,7 @@ impl<S: StateMachine> Replica<S> {
             status,
             log_store: Mutex::default(),
             instance: Mutex::default(),
-            restarts: Mutex::default(),
+            confirmed_clock,
             is_log_obsolete: watch::Sender::default(),
             shutdown: CancellationToken::new(),
         });
@@ -102,11 +103,6 @@ impl<S: StateMachine> Replica<S> {
     /// group has lost committed records.
     pub fn watch_state(&self) -> watch::Receiver<Arc<S>> {
         self.node.applied.state.subscribe()
-    }
-
-    /// The group may have lost records that it committed before these times.
-    pub fn get_majority_restarts(&self) -> MajorityRestarts<tokio::time::Instant> {
-        *self.node.restarts.lock()
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

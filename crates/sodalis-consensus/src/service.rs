@@ -106,14 +106,13 @@ async fn transfer_leader<S: StateMachine>(
 
 async fn query_log<S: StateMachine>(
     node: Arc<Node<S>>,
-    QueryLog { restarts, voter }: QueryLog,
+    QueryLog { voter }: QueryLog,
 ) -> Result<LogReport, CallError> {
     if let Some((node_id, address)) = voter
         && node.config.voters.contains_key(&node_id.0)
     {
         node.network.announced_addresses.lock().insert(node_id, address);
     }
-    node.restarts.lock().merge_ages(restarts);
     let log_store = node.log_store.lock().clone();
     let log_store =
         log_store.ok_or_else(|| CallError::from_unavailability("the log is not open"))?;

@@ -25,6 +25,17 @@ impl ReplicaStatus {
         self.members.iter().any(|node| node.is_voter && node.name == *name)
     }
 
+    /// Returns the largest value that a majority of the voters has reached.
+    pub fn find_majority_value<T: Ord>(
+        &self,
+        find_value: impl Fn(&Name) -> Option<T>,
+    ) -> Option<T> {
+        let voters = self.members.iter().filter(|node| node.is_voter);
+        let mut values = Vec::from_iter(voters.clone().filter_map(|voter| find_value(&voter.name)));
+        values.sort_unstable();
+        values.into_iter().nth_back(voters.count() / 2)
+    }
+
     pub fn get_leader_node(&self) -> Option<&GroupNode> {
         self.members.iter().find(|member| Some(&member.name) == self.leader.as_ref())
     }

@@ -172,6 +172,15 @@ assert_increasing!(STATEMENT_INTERVAL, STATEMENT_TIMEOUT, IDLE_STATEMENT_INTERVA
 pub const CLOCK_POLL_INTERVAL: Duration = from_millis(1_000);
 /// The same while it does not.
 pub const IDLE_CLOCK_POLL_INTERVAL: Duration = from_millis(5_000);
+/// How often a leader sends its report to the other groups' voters between epochs. Around a close, it
+/// uses `PROBE_INTERVAL`. A voter that has not answered for `PROBE_TIMEOUT` counts as down.
+pub const IDLE_REPORT_INTERVAL: Duration = from_millis(1_000);
+/// A group's report counts for this long, which spans the replacement of its leader.
+pub const REPORT_LIFETIME: Duration = from_millis(3_000);
+assert_increasing!(
+    IDLE_REPORT_INTERVAL.saturating_add(PROBE_TIMEOUT).saturating_add(ELECTION_TIMEOUT),
+    REPORT_LIFETIME
+);
 
 // Ledger and configuration replication.
 

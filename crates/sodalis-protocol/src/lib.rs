@@ -6,9 +6,11 @@
 pub mod config;
 pub mod epoch;
 pub mod ledger;
+pub mod liveness;
 mod loss;
 pub mod member_api;
 pub mod quorum;
+pub mod restart;
 mod signing;
 pub mod submission;
 #[cfg(feature = "test-keys")]

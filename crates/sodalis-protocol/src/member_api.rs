@@ -8,9 +8,10 @@ use sodalis_sketch::ShardDescriptor;
 
 use crate::epoch::Roster;
 use crate::ledger::ChainHead;
+use crate::liveness::GroupReport;
 use crate::rpc::{Access, Lane, Rpc};
 use crate::submission::{Receipt, SubmissionHeader};
-use crate::{Digest, Epoch, Name, Signed};
+use crate::{Digest, Epoch, GroupSet, Name, Signed};
 
 /// Asks any node for its group's time, live nodes and progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +30,12 @@ pub struct GroupStatus {
     pub configuration_version: u32,
     /// The epoch for which the calling member must send [`Announce`], if any.
     pub epoch_to_announce: Option<Epoch>,
+    /// What the group reports to the other groups.
+    pub liveness: GroupReport,
+    /// The groups that two groups report as not answering.
+    pub silent_groups: GroupSet,
+    /// Whether the group's [fence](crate::restart) covers an epoch that is not final.
+    pub is_fenced: bool,
 }
 
 impl GroupStatus {

@@ -8,6 +8,7 @@ use sodalis_consensus::ProposeError;
 use sodalis_net::paths::DegradedPath;
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::Name;
+use sodalis_protocol::epoch::Record;
 use sodalis_protocol::rpc::{Access, Rpc};
 
 use crate::context::NodeContext;
@@ -39,6 +40,29 @@ pub async fn change_nodes(
         ProposeError::Refused(reason) => CallError::Invalid(reason),
         ProposeError::Timeout { .. } => CallError::from_unavailability(error),
     })
+}
+
+/// Announces maintenance of the caller's group, which makes it the spare, or ends the announcement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetMaintenance(pub bool);
+
+impl Rpc for SetMaintenance {
+    const METHOD: &'static str = "group.set_maintenance.v1";
+    const ACCESS: Access = Access::OwnParty;
+    type Response = ();
+}
+
+pub async fn set_maintenance(
+    context: Arc<NodeContext>,
+    _: Caller,
+    SetMaintenance(is_announced): SetMaintenance,
+) -> Result<(), CallError> {
+    if is_announced && context.liveness.get_view().get_latest_spare().is_none() {
+        return Err(CallError::from_invalid_request(
+            "a consortium of three groups has no spare, so every epoch fails while one of them is down",
+        ));
+    }
+    context.commit_record(Record::SetMaintenance(is_announced)).await.map(drop)
 }
 
 /// Asks a node for its paths to other nodes that are tunnelled, slow or down.

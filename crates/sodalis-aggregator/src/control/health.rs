@@ -7,20 +7,41 @@ use sodalis_net::CallError;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::Resource;
+use sodalis_protocol::quorum::Quorums;
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
 
 pub async fn record_ledger_progress(context: Arc<NodeContext>) {
     loop {
-        *context.probes.ledger_progress_time.lock() = Some(Instant::now());
+        *context.ledger_progress_time.lock() = Some(Instant::now());
         context.ledger.wait_for_epoch(context.ledger.get_head().next_epoch).await;
+    }
+}
+
+/// Logs each epoch that fails while this node leads.
+pub async fn log_failed_epochs(context: Arc<NodeContext>) {
+    let mut states = context.replica.watch_state();
+    let mut next_epoch = states.borrow().get_head().next_epoch;
+    while states.changed().await.is_ok() {
+        let state = states.borrow_and_update().clone();
+        for (epoch, final_epoch) in state.get_final_epochs().range(next_epoch..) {
+            if let Some(reason) = final_epoch.entry.get_failure_reason()
+                && context.replica.get_status().is_leader
+            {
+                tracing::warn!(
+                    "epoch {epoch} failed ({reason}){}",
+                    context.describe_missing_groups()
+                );
+            }
+        }
+        next_epoch = state.get_head().next_epoch;
     }
 }
 
 impl NodeContext {
     /// Succeeds if the node is ready, live and not demoted, its ledger is current, and it knows live
-    /// nodes of both other groups.
+    /// nodes of two other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
         if let Some(contradiction) =
             self.ledger.get_contradiction().or(self.ledger.get_configuration_fork())
@@ -46,7 +67,10 @@ impl NodeContext {
             )));
         }
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
-        match self.group.get_others().into_iter().find(is_unknown) {
+        let mut unknown_groups = self.list_other_groups().into_iter().filter(is_unknown);
+        let groups = self.get_consortium().get_groups();
+        let spare_count = groups.len() - Quorums::new(groups).certificate;
+        match unknown_groups.nth(spare_count) {
             Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),
             None => self.check_ledger_time(group_millis),
         }
@@ -59,12 +83,12 @@ impl NodeContext {
         let timing = consortium.get_configuration(epoch).timing;
         // 30 s by default, the time that P8 allows.
         let limit_millis = timing.vote_deadline_ms / 2 * 3;
-        let has_stopped = (self.probes.ledger_progress_time.lock())
+        let has_stopped = (self.ledger_progress_time.lock())
             .is_some_and(|time| time.elapsed() > Duration::from_millis(limit_millis));
         let cause = if timing.clock == ClockKind::Logical {
             return Ok(());
         } else if has_stopped && group_millis > timing.get_close_millis(epoch) + limit_millis {
-            format!("the entry of epoch {epoch} is overdue")
+            format!("the entry of epoch {epoch} is overdue{}", self.describe_missing_groups())
         } else if epoch > consortium.get_genesis().next_epoch
             && timing.get_start_millis(epoch) > group_millis + limit_millis
         {
@@ -73,6 +97,12 @@ impl NodeContext {
             return Ok(());
         };
         Err(CallError::Unavailable(cause))
+    }
+
+    /// Returns a clause for each group that does not answer this group's leader.
+    fn describe_missing_groups(&self) -> String {
+        let groups = self.liveness.get_view().own_report.suspected_groups.into_iter();
+        groups.map(|group| format!("; group {group} does not answer")).collect()
     }
 
     /// Returns why the group has demoted this node, if it has.

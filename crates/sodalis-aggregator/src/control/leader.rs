@@ -14,8 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
-use super::log_loss::LogLossGuard;
 use super::progress::{compute_stall_timeout, detect_stalls};
+use super::restart::{LedgerRefill, plan_fence_end};
 use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
 
@@ -32,24 +32,20 @@ pub async fn lead_group(
     last_timeline: watch::Sender<Option<Timeline>>,
 ) {
     let mut status = context.replica.watch_status();
-    let process_start_time = Instant::now();
-    let leaderships = async {
-        while status.wait_for(|status| status.is_leader).await.is_ok() {
-            tracing::info!("leading group {}", context.group);
-            let statement_set = watch::Sender::new(StatementSet::default());
-            let (guard, conflicts) = (LogLossGuard::new(process_start_time), Mutex::default());
-            tokio::select! {
-                biased;
-                _ = status.wait_for(|status| !status.is_leader) => {}
-                () = hand_over_if_unusable(&context) => {}
-                () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
-                () = adopt_stored_entries(&context) => {}
-                () = guard.collect_final_entries(&context) => {}
-                () = propose_records(&context, &store, &statement_set, &guard, &conflicts, &last_timeline) => {}
-            }
+    while status.wait_for(|status| status.is_leader).await.is_ok() {
+        tracing::info!("leading group {}", context.group);
+        let statement_set = watch::Sender::new(StatementSet::default());
+        let (refill, conflicts) = (LedgerRefill::default(), Mutex::default());
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !status.is_leader) => {}
+            () = hand_over_if_unusable(&context) => {}
+            () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
+            () = adopt_stored_entries(&context) => {}
+            () = refill.refill_after_restarts(&context) => {}
+            () = propose_records(&context, &store, &statement_set, &refill, &conflicts, &last_timeline) => {}
         }
-    };
-    tokio::join!(biased; leaderships, context.probes.clock_limit.poll_other_groups(&context));
+    }
 }
 
 /// Asks another voter to take over whenever this node is demoted or not ready. It waits for no
@@ -82,7 +78,7 @@ async fn propose_records(
     context: &NodeContext,
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
-    guard: &LogLossGuard,
+    refill: &LedgerRefill,
     conflicts: &Mutex<Vec<RosterConflict>>,
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
@@ -94,20 +90,25 @@ async fn propose_records(
     let mut recorder = TimelineRecorder::default();
     last_timeline.send_replace(None);
     let mut observation_changes = context.probes.observation_changes.subscribe();
+    let mut views = context.liveness.watch_view();
     let mut queue = EvaluationQueue::new();
     let mut stalls = StallDetector::default();
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
-        let times = context.get_group_millis().ok().map(|unix_millis| {
-            (unix_millis, context.probes.clock_limit.limit_millis(context, unix_millis))
-        });
-        guard.observe_time(context, times.map_or(0, |(_, limited_millis)| limited_millis));
+        let times = context
+            .get_group_millis()
+            .ok()
+            .map(|unix_millis| (unix_millis, context.limit_millis(unix_millis)));
+        let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
         let written = writer.sign_state(&state, &consortium, &keyring).map(|mut own| {
             let epoch = context.get_wall_epoch();
             own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring, epoch);
-            guard.restrict_statements(context, &mut own);
+            match fence.find_end_epoch() {
+                Some(end_epoch) => own.restart_epoch = end_epoch,
+                None => own.epochs.clear(),
+            }
             own
         });
         match written {
@@ -141,11 +142,12 @@ async fn propose_records(
                 .max_by_key(|roster| roster.generation)
                 .or_else(|| committed.plan_successor(&observations, &consortium, roster_millis))
                 .or_else(|| {
-                    committed.renew_after_restart(guard.get_restart_millis(), roster_millis)
+                    committed.renew_after_restart(fence.get_confirmed_millis(), roster_millis)
                 });
             roster.iter().for_each(|roster| log_node_changes(committed, roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
+            records.extend(plan_fence_end(context, &state, limited_millis));
             let planner = Planner {
                 group: context.group,
                 consortium: &consortium,
@@ -154,8 +156,11 @@ async fn propose_records(
                 unix_millis: limited_millis,
                 leadership_millis: elected_at.elapsed().as_millis() as u64,
                 queue: &queue,
+                silent_groups,
+                min_outcome_epoch: refill.get_min_outcome_epoch(context),
             };
-            let planned = guard.restrict_records(context, planner.plan_records());
+            let planned =
+                if context.is_restored() { planner.plan_rosters() } else { planner.plan_records() };
             publish_adopted_entries(context, &planned);
             records.extend(planned.into_iter().map(|record| state.abbreviate_record(record)));
             if limited_millis > 0
@@ -178,6 +183,7 @@ async fn propose_records(
             Ok(()) = states.changed() => {}
             Ok(()) = store_changes.changed() => {}
             Ok(()) = observation_changes.changed() => {}
+            Ok(()) = views.changed() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }

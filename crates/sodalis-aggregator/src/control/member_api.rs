@@ -20,15 +20,17 @@ pub async fn get_group_status(
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     context.check_freshness()?;
     let (group_millis, status) = (context.get_group_millis()?, context.replica.get_status());
-    // Only the voters' own clocks are evidence for the callers, who compare the three groups.
-    let (unix_millis, [min_millis, max_millis]) = (context.probes.compute_majority_millis(&status))
-        .zip(context.probes.compute_majority_range(&status))
-        .filter(|_| consortium.get_latest().timing.clock == ClockKind::System)
-        .unwrap_or((group_millis, [group_millis; 2]));
+    // Only the voters' own clocks are evidence for the callers, who compare the groups.
+    let (unix_millis, [min_millis, max_millis]) =
+        (context.voter_clocks.compute_majority_millis(&status))
+            .zip(context.voter_clocks.compute_majority_range(&status))
+            .filter(|_| consortium.get_latest().timing.clock == ClockKind::System)
+            .unwrap_or((group_millis, [group_millis; 2]));
     let epoch_to_announce = match &caller.party {
         Party::Member(member) => find_epoch_to_announce(&state, &consortium, member, group_millis),
         Party::Group(_) => None,
     };
+    let liveness = context.liveness.get_view();
     Ok(GroupStatus {
         unix_millis,
         error_millis: [
@@ -40,6 +42,9 @@ pub async fn get_group_status(
         head: context.get_final_head(),
         configuration_version: consortium.get_latest().version,
         epoch_to_announce,
+        liveness: liveness.own_report.clone(),
+        silent_groups: liveness.silent_groups,
+        is_fenced: state.get_fence().covers(state.get_head().next_epoch),
     })
 }
 

@@ -33,7 +33,7 @@ impl Collector for ControlMetrics {
                 .unwrap_or(f64::NAN)
         };
         let group_millis = context.get_group_millis();
-        let other_millis = context.probes.clock_limit.find_other_millis(context.group);
+        let other_millis = context.clock_limit.find_other_millis();
         let median_millis = (group_millis.clone())
             .map(|own| other_millis.map_or(own, |[earlier, later]| own.clamp(earlier, later)));
         let weight = roster.weights.values().next_back().and_then(|last| last.get(&context.name));
@@ -41,6 +41,16 @@ impl Collector for ControlMetrics {
             ("raft_is_leader", "Whether this node leads its group", f64::from(status.is_leader)),
             ("raft_is_caught_up", "Whether this node may answer", f64::from(status.is_caught_up)),
             ("raft_term", "The Raft term", status.term as f64),
+            (
+                "group_is_fenced",
+                "Whether a restart keeps this group out of the manifest of the next epoch",
+                f64::from(state.get_fence().covers(next_epoch)),
+            ),
+            (
+                "group_is_in_maintenance",
+                "Whether this group has announced maintenance",
+                f64::from(state.is_in_maintenance()),
+            ),
             ("group_nodes", "Nodes in this group", roster.nodes.len() as f64),
             ("group_live_nodes", "Live nodes in this group", context.count_live_nodes() as f64),
             (
@@ -74,13 +84,24 @@ impl Collector for ControlMetrics {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }
+        let (groups, view) = (context.get_consortium().get_groups(), context.liveness.get_view());
+        encode_gauges(
+            &mut encoder,
+            ["group_is_silent", "Whether two groups report that a group does not answer", "group"],
+            groups.into_iter().map(|group| (group, view.silent_groups.contains(&group).into())),
+        )?;
+        encode_gauges(
+            &mut encoder,
+            ["group_is_spare", "Whether a group is the spare", "group"],
+            groups.into_iter().map(|it| (it, (view.get_latest_spare() == Some(it)).into())),
+        )?;
         let slow_resource = context.find_slow_resource();
         encode_gauges(
             &mut encoder,
             ["node_is_slow", "Whether this node is demoted because of a resource", "resource"],
             Resource::ALL.map(|resource| (resource, (slow_resource == Some(resource)).into())),
         )?;
-        let speed = context.probes.own_speed.borrow().clone();
+        let speed = context.speed.history.borrow().clone();
         let get_seconds = |resource| {
             speed.find_latest().map_or(f64::NAN, |latest| latest[resource].as_secs_f64())
         };

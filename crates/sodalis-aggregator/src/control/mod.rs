@@ -1,20 +1,21 @@
 //! The control plane: runs the epoch state machine of `sodalis-protocol` on a real node.
 
 mod administration;
-mod clock_limit;
+mod clock_polls;
+mod group_probes;
 mod health;
 mod leader;
 mod ledger_sync;
-mod log_loss;
+mod liveness;
 mod member_api;
 mod metrics;
 mod probes;
 mod progress;
 mod readiness;
+mod restart;
 mod restoration;
 mod speed;
 mod speed_rounds;
-mod stall_reports;
 mod statements;
 
 use std::future::ready;
@@ -26,9 +27,9 @@ use sodalis_protocol::epoch::{GetTimeline, StatementStore};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use administration::{ChangeNodes, ListDegradedPaths};
+pub use administration::{ChangeNodes, ListDegradedPaths, SetMaintenance};
+pub use clock_polls::{GetWallTime, create_confirmed_clock};
 pub use ledger_sync::PublishEntries;
-pub use probes::Probes;
 pub use restoration::ConfirmRestore;
 
 use crate::context::NodeContext;
@@ -53,15 +54,22 @@ pub fn start_control_plane(
     router.add_route(context, administration::change_nodes);
     router.add_route(context, restoration::answer_query);
     router.add_route(context, restoration::confirm_restore);
-    router.add_route(context, stall_reports::receive_stall_report);
+    router.add_route(context, restoration::receive_stall_report);
+    router.add_route(context, administration::set_maintenance);
+    router.add_route(context, clock_polls::get_wall_time);
+    router.add_route(context, group_probes::receive_report);
+    router.add_route(context, liveness::serve_view);
     router.add_route(&(context.clone(), store.clone()), statements::receive_statement_set);
     let (last_timeline, timelines) = watch::channel(None);
     router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(speed_rounds::measure_periodically(context.clone()));
-    tasks.spawn(readiness::retry_failed_disk(context.clone()));
+    tasks.spawn(context.disk_probe.clone().retry_failed_writes(context.host.clone()));
+    tasks.spawn(health::log_failed_epochs(context.clone()));
     tasks.spawn(health::record_ledger_progress(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
+    tasks.spawn(clock_polls::poll_other_groups(context.clone()));
+    tasks.spawn(liveness::maintain_view(context.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
     tasks.spawn(restoration::recover_lost_versions(context.clone()));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));

@@ -1,48 +1,12 @@
-//! The evaluation's progress on each node, and the leader's reaction if it stops.
+//! The leader's reaction if the evaluation on a node stops.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, STALLED_EVALUATION_DELAY_PER_MEMBER};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, NodeObservation, NodeProgress, StallDetector};
+use sodalis_protocol::epoch::{GroupState, NodeObservation, StallDetector};
 
 use crate::context::NodeContext;
-use crate::evaluation::ShardId;
-use crate::task_monitor::TaskMonitor;
-
-/// Shorter than `compute_stall_timeout`, so that the leader has the report when it replaces a node.
-const HUNG_COMPUTATION_DURATION: Duration = COUNTERPART_TIMEOUT.checked_div(2).unwrap();
-
-#[derive(Default)]
-pub struct EvaluationProgress {
-    /// The hellos and circuit messages that this node has exchanged, and its answered fetches.
-    step_count: AtomicU64,
-    /// The shards of open epochs whose findings have reached this node.
-    reported_shards: Mutex<BTreeSet<ShardId>>,
-    pub computations: TaskMonitor,
-}
-
-impl EvaluationProgress {
-    pub fn record_step(&self) {
-        self.step_count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    pub(super) fn create_report(&self) -> NodeProgress {
-        NodeProgress {
-            step_count: self.step_count.load(Ordering::Relaxed),
-            has_hung_computation: self.computations.compute_max_delay() > HUNG_COMPUTATION_DURATION,
-        }
-    }
-
-    pub fn record_report(&self, shard_id: ShardId, state: &GroupState) {
-        let mut shards = self.reported_shards.lock();
-        shards.retain(|known| state.get_window().contains(&known.epoch));
-        shards.insert(shard_id);
-    }
-}
 
 /// Returns how long an evaluator may make no progress before it loses its shards.
 pub fn compute_stall_timeout(context: &NodeContext) -> Duration {
@@ -65,8 +29,7 @@ pub fn detect_stalls(
         return;
     }
     detector.record_progress(context.probes.list_progress_reports(), now);
-    let shards = &context.probes.progress.reported_shards;
-    let is_reported = |epoch, shard| shards.lock().contains(&ShardId { epoch, shard });
+    let is_reported = |epoch, shard| context.progress.is_reported(epoch, shard);
     let (view, timeout) = ((context.group, state, &*consortium), compute_stall_timeout(context));
     for name in detector.replace_stalled_nodes(view, is_reported, timeout, now) {
         tracing::warn!("the shards of node {name} make no progress; moving them");

@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use sodalis_ledger::UPLOAD_WAIT_DURATION;
 use sodalis_net::{CallError, Caller};
+use sodalis_protocol::epoch::ReportStall;
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Name, Party};
@@ -70,24 +71,15 @@ impl Rpc for ConfirmRestore {
 }
 
 impl NodeContext {
-    /// Returns whether the replicated state has neither adopted nor signed an entry.
     fn is_state_empty(&self) -> bool {
-        let (state, genesis) = (self.replica.get_state(), self.get_consortium().get_genesis());
-        let first_epoch = state.get_open_epochs().get(&genesis.next_epoch);
-        state.get_head() == genesis && first_epoch.is_none_or(|open| open.unsigned_entry.is_none())
+        self.replica.get_state().is_empty()
     }
 
-    /// Returns whether a majority of the voters has started with an earlier state since `next_epoch`
-    /// closed.
+    /// Returns whether a majority of the voters may have started with an earlier state since
+    /// `next_epoch` closed.
     fn may_be_rolled_back(&self, next_epoch: Epoch) -> bool {
-        let Ok(now_millis) = self.get_group_millis() else { return true };
-        let find_epoch = |time: Option<Instant>| {
-            let millis = now_millis.saturating_sub(time?.elapsed().as_millis() as u64);
-            Some(self.get_consortium().get_epoch_at(millis))
-        };
-        let restarts = self.replica.get_majority_restarts();
-        let empty_time = restarts.last_without_log.max(*self.probes.empty_state_time.lock());
-        find_epoch(restarts.last) > find_epoch(empty_time).max(Some(next_epoch))
+        let fence = *self.replica.get_state().get_fence();
+        fence.covers(next_epoch) && !fence.follows_empty_state()
     }
 
     /// Returns whether the group has signed a result from `next_epoch` on, which may be final elsewhere.
@@ -130,18 +122,26 @@ pub async fn answer_query(
     let has_lost_version = context.is_state_empty() && context.ledger.has_lost_version().await;
     let next_epoch = context.get_current_state()?.get_head().next_epoch;
     let next_epoch = next_epoch.max(context.ledger.get_head().next_epoch);
-    let has_continued = !context.is_state_empty();
-    if !has_continued {
-        *context.probes.empty_state_time.lock() = Some(Instant::now());
-    }
     Ok(RestorationStatus {
         next_epoch,
-        has_continued,
+        has_continued: !context.is_state_empty(),
         may_be_rolled_back: context.may_be_rolled_back(next_epoch),
         has_signed_result: context.has_signed_result(next_epoch),
         version: context.get_consortium().get_latest().version,
         has_lost_version,
     })
+}
+
+pub async fn receive_stall_report(
+    context: Arc<NodeContext>,
+    caller: Caller,
+    report: ReportStall,
+) -> Result<bool, CallError> {
+    let Party::Member(member) = caller.party else {
+        return Err(CallError::Unauthorized(format!("{} is not a member", caller.party)));
+    };
+    context.stall_reports.add_report(member, report);
+    Ok(context.is_restored())
 }
 
 pub async fn confirm_restore(
@@ -154,14 +154,13 @@ pub async fn confirm_restore(
         return Ok(());
     }
     // A running gateway must have had the time to report its ledger.
-    sleep_until(*context.probes.restore_time.get_or_init(Instant::now) + UPLOAD_WAIT_DURATION)
-        .await;
+    sleep_until(*context.restore_time.get_or_init(Instant::now) + UPLOAD_WAIT_DURATION).await;
     let statuses = query_groups(&context).await;
     if !context.is_restored() {
         return Ok(());
     }
     let next_epoch = context.ledger.get_head().next_epoch;
-    let mut members = context.probes.stall_reports.list_longer_ledgers(next_epoch);
+    let mut members = context.stall_reports.list_longer_ledgers(next_epoch);
     members.retain(|member| !ignored_members.contains(member));
     if !members.is_empty() {
         let names = members.iter().take(MAX_NAMED_PARTY_COUNT).map(Name::to_string);
@@ -177,7 +176,7 @@ pub async fn confirm_restore(
             "group {group} has results from epoch {next_epoch} on, which this node still lacks"
         )));
     }
-    if is_other_group_restored(&context, &statuses) {
+    if is_quorum_restored(&context, &statuses) {
         context.ledger.request_lost_versions();
     }
     let deadline = Instant::now() + VERSION_SPREAD_TIMEOUT;
@@ -191,16 +190,16 @@ pub async fn confirm_restore(
     adopt_next_entries(&context).await.map_err(CallError::from_unavailability)
 }
 
-/// Accepts the started versions of this node's installed file, once it has the newest ledger. An entry
-/// needs two groups, so if only this one is restored, the others have every version in use.
+/// Accepts the started versions of this node's installed file, once it has the newest ledger. If the
+/// restored groups are no quorum, the others have every version in use.
 pub async fn recover_lost_versions(context: Arc<NodeContext>) {
     context.ledger.wait_for_epoch(context.get_consortium().get_genesis().next_epoch).await;
     while context.is_restored() {
         if context.get_current_state().is_ok() {
-            context.probes.restore_time.get_or_init(Instant::now);
+            context.restore_time.get_or_init(Instant::now);
             if context.ledger.has_lost_version().await
                 && list_awaited_parties(&context).await.is_empty()
-                && is_other_group_restored(&context, &query_groups(&context).await)
+                && is_quorum_restored(&context, &query_groups(&context).await)
                 && context.is_restored()
             {
                 context.ledger.request_lost_versions();
@@ -221,27 +220,30 @@ async fn query_groups(context: &NodeContext) -> Vec<(GroupId, RestorationStatus)
     let query_group = async |group| {
         query_nodes(context, group).await.into_iter().map(move |status| (group, status))
     };
-    join_all(GroupId::ALL.map(query_group)).await.into_iter().flatten().collect()
+    join_all(context.get_consortium().get_groups().into_iter().map(query_group))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
-fn is_other_group_restored(
-    context: &NodeContext,
-    statuses: &[(GroupId, RestorationStatus)],
-) -> bool {
-    context.group.get_others().into_iter().any(|other| {
-        let nodes = statuses.iter().filter(|(group, _)| *group == other);
+/// Returns whether this group and the other restored ones can have signed an entry by themselves.
+fn is_quorum_restored(context: &NodeContext, statuses: &[(GroupId, RestorationStatus)]) -> bool {
+    let restored_groups = context.list_other_groups().into_iter().filter(|other| {
+        let nodes = statuses.iter().filter(|(group, _)| group == other);
         nodes.map(|(_, status)| status.has_continued).max() == Some(false)
-    })
+    });
+    1 + restored_groups.count() >= context.get_consortium().get_latest().get_quorums().failure
 }
 
 /// Returns a restored group that has, or has lost, another version than this node. Entries that are
 /// signed before they agree could contradict that version for ever.
 async fn find_version_mismatch(context: &NodeContext) -> Option<GroupId> {
     let mut statuses = query_groups(context).await;
-    let needs_installed_files = is_other_group_restored(context, &statuses);
+    let needs_installed_files = is_quorum_restored(context, &statuses);
     statuses.retain(|(_, status)| !status.has_continued);
     let own_version = context.get_consortium().get_latest().version;
-    GroupId::ALL.into_iter().find(|&group| {
+    context.get_consortium().get_groups().into_iter().find(|&group| {
         let nodes = statuses.iter().filter(|it| it.0 == group).map(|(_, status)| status);
         nodes.clone().map(|status| status.version).max().is_some_and(|it| it != own_version)
             || (needs_installed_files && nodes.clone().any(|status| status.has_lost_version))
@@ -283,8 +285,8 @@ pub async fn wait_for_newest_ledger(context: &NodeContext) {
 }
 
 /// Returns the parties that may have results that this node lacks. There are none once it has the
-/// ledger of a group that has continued, and only gateways if that group may be rolled back or has
-/// signed a further result. Two intact groups need no gateway, because every entry needs one of them.
+/// ledgers of two intact groups, because every entry needs one of them. Among three groups, one intact
+/// group is enough unless it has signed a further result.
 async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
     let query_group = async |group: GroupId| {
         let status = query_nodes(context, group).await.into_iter().max_by_key(|status| {
@@ -293,14 +295,19 @@ async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
         });
         (group, status.filter(|status| status.next_epoch <= context.ledger.get_head().next_epoch))
     };
-    let mut queries = FuturesUnordered::from_iter(context.group.get_others().map(query_group));
+    let other_groups = context.list_other_groups();
+    // Every result has the signature of one of any this many groups.
+    let witness_count = other_groups.len() - 1;
+    let mut queries = FuturesUnordered::from_iter(other_groups.into_iter().map(query_group));
     let (mut parties, mut continued_count, mut intact_count) = (Vec::new(), 0, 0);
     while let Some((group, level_status)) = queries.next().await {
         match level_status {
             Some(status) if status.has_continued => {
                 continued_count += 1;
                 intact_count += usize::from(!status.may_be_rolled_back);
-                if intact_count == 2 || !(status.may_be_rolled_back || status.has_signed_result) {
+                let has_every_result =
+                    witness_count == 1 && !(status.may_be_rolled_back || status.has_signed_result);
+                if intact_count == 2 || has_every_result {
                     return Vec::new();
                 }
             }
@@ -308,7 +315,7 @@ async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
             None => parties.push(Party::Group(group)),
         }
     }
-    if continued_count > 0 {
+    if continued_count >= witness_count {
         parties.clear();
     }
     // Gateways upload their ledgers only if at least two groups are restored.
@@ -318,7 +325,7 @@ async fn list_awaited_parties(context: &NodeContext) -> Vec<Party> {
     let members = BTreeSet::from_iter(histories.into_iter().flatten().flat_map(|history| {
         let configuration = history.get_configuration(context.get_wall_epoch());
         let next_epoch = context.ledger.get_head().next_epoch;
-        context.probes.stall_reports.list_possible_holders(configuration, next_epoch, needs_upload)
+        context.stall_reports.list_possible_holders(configuration, next_epoch, needs_upload)
     }));
     parties.extend(members.into_iter().map(Party::Member));
     parties

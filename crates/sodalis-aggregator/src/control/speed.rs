@@ -131,7 +131,7 @@ impl<'a> Meter<'a> {
     /// Multiplies the timeouts of the link and disk probes. The limits for a demotion rise on shared
     /// cores, and a probe that ended before its limit would make any link or disk look acceptable.
     pub fn get_timeout_factor(&self) -> f64 {
-        let factor = self.context.probes.own_speed.borrow().compute_contention_factor();
+        let factor = self.context.speed.history.borrow().compute_contention_factor();
         factor.min(MAX_TIMEOUT_FACTOR.into())
     }
 
@@ -152,7 +152,7 @@ impl<'a> Meter<'a> {
             measurement.0 = measurement.0.map(|duration| duration / LOAD_ALLOWANCE);
         }
         measurement[Resource::Cpu] = cpu.unwrap_or_else(|| {
-            let history = self.context.probes.own_speed.borrow();
+            let history = self.context.speed.history.borrow();
             history.find_latest().unwrap_or_default()[Resource::Cpu]
         });
         Some(measurement)
@@ -295,10 +295,10 @@ impl<'a> Meter<'a> {
     /// A slow write is repeated once. A failed one counts by its time too: it makes the node unready.
     async fn measure_disk(&self, timeout_factor: f64) -> Duration {
         let measure_write = async || {
-            let (start_time, probe) = (Instant::now(), &self.context.probes.disk);
+            let (start_time, probe) = (Instant::now(), &self.context.disk_probe);
             let _ = timeout(
                 MEASUREMENT_TIMEOUT.mul_f64(timeout_factor),
-                probe.write_probe(self.context),
+                probe.write_probe(&self.context.host),
             )
             .await;
             start_time.elapsed()

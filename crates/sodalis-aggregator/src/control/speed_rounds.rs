@@ -70,7 +70,7 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
         let late_rounds = async {
             let mut offset = compute_late_offset(&epoch_durations);
             sleep_until(close_time + offset).await;
-            context.probes.is_epoch_late.store(true, Ordering::Relaxed);
+            context.speed.is_epoch_late.store(true, Ordering::Relaxed);
             loop {
                 let unix_millis = close_millis + offset.as_millis() as u64;
                 run_round(context, meter, Round { kind: RoundKind::DuringEpoch, unix_millis })
@@ -85,12 +85,12 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
             () = sleep_until(close_time + 2 * lead) => {}
             never = late_rounds => never,
         }
-        context.probes.is_epoch_late.store(false, Ordering::Relaxed);
+        context.speed.is_epoch_late.store(false, Ordering::Relaxed);
         let usual_duration = Some(compute_late_offset(&epoch_durations))
             .filter(|_| !(epoch.0 + 1).is_multiple_of(CPU_LOAD_INTERVAL_ROUNDS * epochs_per_round));
         let was_epoch_slow =
             close_time.elapsed() > SLOW_EPOCH_DURATION.max(usual_duration.unwrap_or_default());
-        context.probes.was_epoch_slow.store(was_epoch_slow, Ordering::Relaxed);
+        context.speed.was_epoch_slow.store(was_epoch_slow, Ordering::Relaxed);
         epoch_durations.push_front(close_time.elapsed());
         epoch_durations.truncate(RECENT_EPOCH_COUNT);
     }
@@ -107,7 +107,7 @@ fn choose_round_kind(context: &NodeContext) -> RoundKind {
     let has_demotion = context.get_own_roster().nodes.iter().any(|it| it.slow_resource.is_some());
     if context.compute_time_until_close().is_zero() {
         RoundKind::DuringEpoch
-    } else if has_demotion || context.probes.was_epoch_slow.load(Ordering::Relaxed) {
+    } else if has_demotion || context.speed.was_epoch_slow.load(Ordering::Relaxed) {
         RoundKind::WithCpuLoad
     } else {
         RoundKind::Routine
@@ -147,11 +147,11 @@ async fn run_round(context: &NodeContext, meter: &Meter<'_>, round: Round) {
         let is_undisturbed = || context.get_own_roster().generation == generation;
         // Another node's demotion may be waiting for this result.
         if let Some(first) = measurement.filter(|it| it.is_acceptable() || is_undisturbed()) {
-            context.probes.add_measurement(round, first);
+            context.speed.add_measurement(round, first);
         }
         measurement = meter.measure_resources(round.kind).await.filter(|_| is_undisturbed());
     }
     if let Some(measurement) = measurement {
-        context.probes.add_measurement(round, measurement);
+        context.speed.add_measurement(round, measurement);
     }
 }

@@ -13,7 +13,7 @@ use sodalis_protocol::{GroupId, Party, is_network_address};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use crate::context::{NodeContext, create_peer};
+use crate::context::NodeContext;
 
 /// A generation of this group's roster, and that of another one which a recipient has kept instead.
 pub type RosterConflict = (u64, u64);
@@ -69,7 +69,7 @@ fn list_recipients(
     receipts: &BTreeMap<Peer, StatementReceipt>,
 ) -> BTreeSet<Peer> {
     let voters =
-        context.group.get_others().into_iter().flat_map(|group| list_voters(context, group));
+        context.group.get_others().into_iter().flat_map(|group| context.list_voters(group));
     let add_leader = |voter: Peer| {
         let address = receipts.get(&voter).and_then(|receipt| receipt.leader_address.clone());
         let address = address.filter(|address| is_network_address(address));
@@ -79,15 +79,6 @@ fn list_recipients(
             .chain([voter])
     };
     voters.flat_map(add_leader).collect()
-}
-
-/// Includes the configured endpoints, in case all voters that the roster names are gone.
-pub fn list_voters(context: &NodeContext, group: GroupId) -> BTreeSet<Peer> {
-    let state = context.replica.get_state();
-    let voters = state.get_roster(group).nodes.iter().filter(|node| node.is_voter);
-    let endpoints = context.get_consortium().list_endpoints(group, context.get_wall_epoch());
-    let addresses = voters.map(|node| node.address.clone()).chain(endpoints);
-    addresses.map(|address| create_peer(group, address)).collect()
 }
 
 pub async fn receive_statement_set(

@@ -102,7 +102,7 @@ impl Evaluation {
             for (payload, offset) in payloads.into_iter().zip(0..) {
                 queue.deliver_message(sequence_number.saturating_add(offset), payload).await?;
             }
-            self.context.probes.progress.record_step();
+            self.context.progress.record_step();
             Ok(())
         })
         .await?;

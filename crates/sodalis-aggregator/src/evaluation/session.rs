@@ -163,7 +163,7 @@ impl Session {
     }
 
     pub fn receive_hello(&self, group: GroupId, hello: &Hello) {
-        self.context.probes.progress.record_step();
+        self.context.progress.record_step();
         self.rendezvous.send_modify(|state| state.receive_nonce(group, &hello.sender, hello.nonce));
     }
 
@@ -273,7 +273,7 @@ impl Session {
             Ok(())
         }
         .remote_handle();
-        let engine = self.context.probes.progress.computations.monitor_task(engine);
+        let engine = self.context.progress.computations.monitor_task(engine);
         self.context.host.spawn_compute(Box::pin(engine));
         outcome.await
     }
@@ -296,7 +296,7 @@ impl Session {
                 sequence_number: sent_count,
             };
             sent_count += payloads.len() as u64;
-            self.context.probes.progress.record_step();
+            self.context.progress.record_step();
             async move {
                 let mut backoff = client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                 let send_request = || {

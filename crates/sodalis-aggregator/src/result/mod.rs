@@ -142,7 +142,7 @@ impl ResultCollector {
         {
             let (mut epochs, state) = (self.findings.lock(), self.context.replica.get_state());
             epochs.retain(|epoch, _| is_vote_pending(&state, *epoch));
-            self.context.probes.progress.record_report(ShardId { epoch, shard }, &state);
+            self.context.progress.record_report(epoch, shard, &state);
             let collected = epochs.entry(epoch).or_default();
             if collected.insert(shard, findings).is_none() && collected.len() == shard_count {
                 tokio::spawn(self.clone().commit_result(epoch, collected.clone()));

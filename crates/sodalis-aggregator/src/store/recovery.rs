@@ -216,7 +216,7 @@ impl Recovery<'_> {
             }
             // Moving the shard would not help, and would restart the timeouts.
             if is_answered && missing_count > 0 {
-                context.probes.progress.record_step();
+                context.progress.record_step();
             }
             if !is_answered || evaluators != find_evaluators() {
                 (evaluators, first_answer_time) = (find_evaluators(), None);
@@ -286,7 +286,7 @@ impl Recovery<'_> {
         match self.store.insert_record(record, blobs) {
             Ok(_) => {
                 self.store.recovered_shards.inc();
-                self.store.context.probes.progress.record_step();
+                self.store.context.progress.record_step();
             }
             Err(error) => tracing::warn!(%epoch, %member, %error, "received invalid shares"),
         }

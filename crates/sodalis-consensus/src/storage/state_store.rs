@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use super::{Change, LogStore};
 use crate::StateMachine;
+use crate::incarnation::get_incarnation;
 use crate::types::{LogId, RaftTypes, Snapshot, SnapshotMeta, Vote};
 
 /// The state that the application sees. It outlives restarts of Raft within the process.
@@ -100,6 +101,11 @@ impl<S: StateMachine> RaftStateMachine<RaftTypes> for StateStore<S> {
     {
         let (mut responders, mut urgent_entry_count) = (Vec::new(), None);
         while let Some((entry, responder)) = entries.try_next().await? {
+            let incarnation = get_incarnation(entry.log_id.leader_id.term);
+            let previous_term = self.meta.last_log_id.as_ref().map_or(0, |id| id.leader_id.term);
+            if incarnation > get_incarnation(previous_term) {
+                Arc::make_mut(&mut self.state).begin_incarnation(incarnation);
+            }
             let mut is_urgent = true;
             match entry.payload {
                 EntryPayload::Blank => {}

@@ -27,6 +27,10 @@ pub struct Planner<'a> {
     pub leadership_millis: u64,
     /// The result of the last [`Self::update_queue`] of this leader.
     pub queue: &'a EvaluationQueue,
+    /// The groups that two groups report as not answering.
+    pub silent_groups: crate::GroupSet,
+    /// The outcomes of earlier epochs may be final, although `state` lacks them.
+    pub min_outcome_epoch: Epoch,
 }
 
 impl Planner<'_> {
@@ -63,7 +67,8 @@ impl Planner<'_> {
         (window.start.0..end_epoch.0).map(Epoch)
     }
 
-    fn plan_rosters(&self) -> Vec<Record> {
+    /// Returns the records that update the other groups' rosters.
+    pub fn plan_rosters(&self) -> Vec<Record> {
         let is_newer = |group: &GroupId| {
             self.store.get_roster(*group).generation > self.state.get_roster(*group).generation
         };
@@ -137,7 +142,7 @@ impl Planner<'_> {
     fn plan_epoch(&self, epoch: Epoch, planned_state: &GroupState) -> Option<Record> {
         let state = planned_state.get_open_epochs().get(&epoch).cloned().unwrap_or_default();
         let is_inherited = self.consortium.list_later_handovers(self.group, epoch).next().is_some();
-        if state.unsigned_entry.is_some() || is_inherited {
+        if state.unsigned_entry.is_some() || is_inherited || epoch < self.min_outcome_epoch {
             return None;
         }
         if let Some(unsigned_entry) = self.plan_unsigned_entry(epoch, &state, planned_state) {

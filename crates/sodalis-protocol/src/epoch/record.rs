@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AbbreviatedRecord, Roster};
 use crate::ledger::{AbortReason, Entry, Manifest, Outcome, Vote, compute_entry_hash};
+use crate::restart::FenceRecord;
 use crate::{Digest, Epoch, Gap, GroupId, Name, Signed};
 
 /// An entry of a group's Raft log. A record that breaks its rule has no effect.
@@ -40,6 +41,10 @@ pub enum Record {
     SealWithManifest { manifest: Arc<Manifest>, accepted_count: usize },
     /// Applies the record that it stands for.
     Abbreviated(AbbreviatedRecord),
+    /// Begins or bounds the fence after a restart.
+    Fence(FenceRecord),
+    /// Announces maintenance of this group, or ends it.
+    SetMaintenance(bool),
 }
 
 impl Record {

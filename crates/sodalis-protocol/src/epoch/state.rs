@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LocalVote, Participation, Record, Roster, UnsignedEntry};
 use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome};
+use crate::restart::Fence;
 use crate::submission::Verdict;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, Name, PerGroup};
 
@@ -66,6 +67,10 @@ pub struct GroupState {
     pub(super) final_epochs: BTreeMap<Epoch, Arc<FinalEpoch>>,
     pub(super) rosters: PerGroup<Arc<Roster>>,
     pub(super) logical_millis: u64,
+    #[serde(skip)]
+    pub(super) fence: Fence,
+    #[serde(skip)]
+    pub(super) is_in_maintenance: bool,
 }
 
 impl GroupState {
@@ -76,6 +81,8 @@ impl GroupState {
             final_epochs: BTreeMap::new(),
             rosters: PerGroup::default(),
             logical_millis: 0,
+            fence: Fence::default(),
+            is_in_maintenance: false,
         }
     }
 
@@ -141,6 +148,8 @@ impl GroupState {
                     self.rosters[group] = Arc::new(roster);
                 }
             }
+            Record::Fence(record) => self.fence.apply_record(record),
+            Record::SetMaintenance(is_announced) => self.is_in_maintenance = is_announced,
             Record::AdvanceClock { unix_millis } => {
                 self.logical_millis = self.logical_millis.max(unix_millis);
             }
@@ -255,6 +264,20 @@ impl GroupState {
 
     pub fn get_roster(&self, group: GroupId) -> &Arc<Roster> {
         &self.rosters[group]
+    }
+
+    pub fn get_fence(&self) -> &Fence {
+        &self.fence
+    }
+
+    pub fn is_in_maintenance(&self) -> bool {
+        self.is_in_maintenance
+    }
+
+    /// Returns whether the group has neither adopted nor signed an entry.
+    pub fn is_empty(&self) -> bool {
+        self.final_epochs.is_empty()
+            && self.open_epochs.values().all(|open| open.unsigned_entry.is_none())
     }
 
     pub fn get_logical_millis(&self) -> u64 {

@@ -95,6 +95,7 @@ pub fn decode_state(bytes: &[u8]) -> Result<GroupState, DecodeError> {
         final_epochs: final_epochs.collect(),
         rosters: PerGroup::from_fn(|group| Arc::new(convert_roster(&rosters[group]))),
         logical_millis,
+        ..GroupState::new(head)
     })
 }
 

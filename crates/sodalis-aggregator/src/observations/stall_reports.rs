@@ -1,15 +1,11 @@
 //! The last [`ReportStall`] of each member's gateway.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sodalis_net::{CallError, Caller};
 use sodalis_protocol::epoch::ReportStall;
-use sodalis_protocol::{Configuration, Epoch, Name, Party};
+use sodalis_protocol::{Configuration, Epoch, Name};
 use tokio::time::Instant;
-
-use crate::context::NodeContext;
 
 /// A report's time is disregarded after this many intervals, because the clock may have been set.
 const MAX_TIME_AGE_INTERVAL_COUNT: u32 = 5;
@@ -18,6 +14,10 @@ const MAX_TIME_AGE_INTERVAL_COUNT: u32 = 5;
 pub struct StallReports(Mutex<BTreeMap<Name, (ReportStall, Instant)>>);
 
 impl StallReports {
+    pub fn add_report(&self, member: Name, report: ReportStall) {
+        self.0.lock().insert(member, (report, Instant::now()));
+    }
+
     /// Returns the members whose gateway may have results that the groups lack, whose ledger ends
     /// before `next_epoch`. With `needs_upload`, that includes the bodies of earlier results.
     pub fn list_possible_holders(
@@ -63,16 +63,4 @@ impl StallReports {
             && (passed_count >= configuration.min_contributors
                 || 2 * passed_count > configuration.members.len())
     }
-}
-
-pub async fn receive_stall_report(
-    context: Arc<NodeContext>,
-    caller: Caller,
-    report: ReportStall,
-) -> Result<bool, CallError> {
-    let Party::Member(member) = caller.party else {
-        return Err(CallError::Unauthorized(format!("{} is not a member", caller.party)));
-    };
-    context.probes.stall_reports.0.lock().insert(member, (report, Instant::now()));
-    Ok(context.is_restored())
 }

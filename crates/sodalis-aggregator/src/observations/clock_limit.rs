@@ -5,28 +5,28 @@
 //! false time. One group alone finalizes nothing, so waiting for a second one costs no progress.
 //! Two groups may share that server too, so a large step is also checked on the monotonic clock.
 //!
-//! A starting voter has no such check, so the gateways' clocks decide unless both other groups confirm its time.
+//! A starting voter has no such check, so the gateways' clocks decide unless two other groups confirm
+//! its time.
 //!
-//! A voter whose clock is far behind both other groups takes the earlier of their times, which one
+//! A voter whose clock is far behind two other groups takes the earlier of their times, which one
 //! faulty group cannot advance. Its group would otherwise seal too late, and fail every epoch.
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
-use sodalis_net::timeouts::{CLOCK_POLL_INTERVAL, IDLE_CLOCK_POLL_INTERVAL};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::member_api::GetGroupStatus;
-use sodalis_protocol::{GroupId, PerGroup};
-use tokio::time::{Instant, sleep};
+use sodalis_protocol::{Consortium, Epoch, GroupId, PerGroup};
+use tokio::time::Instant;
 
-use super::statements::list_voters;
-use crate::context::NodeContext;
+use super::stall_reports::StallReports;
+
+/// The number of other groups that must confirm a large step, whether there are three or four groups.
+const CONFIRMING_GROUP_COUNT: usize = 2;
 
 /// Covers the transit time of a sample and ordinary skew, so that neither delays a seal.
 const MAX_LEAD_MILLIS: u64 = 1_000;
 
-/// All three groups must confirm a large step for this long. It is real after a machine's suspension,
+/// Three groups must confirm a large step for this long. It is real after a machine's suspension,
 /// or if the clocks were behind.
 const STEP_CONFIRMATION_DURATION: Duration = Duration::from_secs(60);
 
@@ -51,14 +51,22 @@ struct ClockState {
     has_polled: bool,
     /// The last time that was plausible.
     accepted: Option<Sample>,
-    /// Since when all groups have been far ahead of `accepted`.
+    /// Since when three groups have been far ahead of `accepted`.
     confirmation_time: Option<Instant>,
 }
 
 impl ClockState {
+    /// Returns the other groups' times in ascending order.
+    fn list_other_millis(&self) -> Vec<u64> {
+        let mut times =
+            Vec::from_iter(self.samples.iter_values().flatten().map(|it| it.get_millis()));
+        times.sort_unstable();
+        times
+    }
+
     /// A step of at most `max_step_millis`, the vote deadline, fails no epoch that has not closed.
     /// `final_millis` is the close of the last final epoch, or 0, and `close_millis` that of the next.
-    /// `have_gateways_passed` is [`super::stall_reports::StallReports::have_clocks_passed`].
+    /// `have_gateways_passed` is [`StallReports::have_clocks_passed`].
     fn limit_millis(
         &mut self,
         own_millis: u64,
@@ -66,15 +74,14 @@ impl ClockState {
         max_step_millis: u64,
         have_gateways_passed: impl Fn(u64) -> bool,
     ) -> u64 {
-        let others = self.samples.iter_by_group().filter_map(|(_, it)| Some((*it)?.get_millis()));
-        let others = Vec::from_iter(others);
-        let Some(latest_millis) = others.iter().max() else { return 0 };
-        let millis = own_millis.min(latest_millis.saturating_add(MAX_LEAD_MILLIS));
+        let others = self.list_other_millis();
+        let Some(other_millis) = others.get(1).or(others.first()) else { return 0 };
+        let millis = own_millis.min(other_millis.saturating_add(MAX_LEAD_MILLIS));
         let is_small_step = |earlier: u64| millis <= earlier.saturating_add(max_step_millis);
         // The ledger proves such a time wrong, so it disputes nothing.
         let is_refuted = |other: u64| other.saturating_add(max_step_millis) < final_millis;
-        let is_confirmed = others.len() == 2
-            && others.iter().all(|&other| is_small_step(other) || is_refuted(other));
+        let confirmations = others.iter().filter(|&&it| is_small_step(it) || is_refuted(it));
+        let is_confirmed = confirmations.count() >= CONFIRMING_GROUP_COUNT;
         let expected_millis = self.accepted.map(Sample::get_millis);
         self.confirmation_time =
             is_confirmed.then(|| self.confirmation_time.unwrap_or_else(Instant::now));
@@ -100,42 +107,56 @@ impl ClockState {
 }
 
 impl ClockLimit {
-    /// Returns `own_millis`, or less if it is ahead of both other groups or of the elapsed time.
-    pub fn limit_millis(&self, context: &NodeContext, own_millis: u64) -> u64 {
-        let epoch = context.replica.get_state().get_head().next_epoch;
-        let timing = context.get_consortium().get_configuration(epoch).timing;
+    /// Returns `own_millis`, or less if it is ahead of two other groups or of the elapsed time.
+    /// `next_epoch` is the first epoch that is not final.
+    pub fn limit_millis(
+        &self,
+        own_millis: u64,
+        next_epoch: Epoch,
+        consortium: &Consortium,
+        stall_reports: &StallReports,
+    ) -> u64 {
+        let timing = consortium.get_configuration(next_epoch).timing;
         if timing.clock == ClockKind::Logical {
             return own_millis;
         }
-        let has_entry = epoch > context.get_consortium().get_genesis().next_epoch;
-        let final_millis = if has_entry { timing.get_start_millis(epoch) } else { 0 };
+        let has_entry = next_epoch > consortium.get_genesis().next_epoch;
+        let final_millis = if has_entry { timing.get_start_millis(next_epoch) } else { 0 };
         self.0.lock().limit_millis(
             own_millis,
-            [final_millis, timing.get_close_millis(epoch)],
+            [final_millis, timing.get_close_millis(next_epoch)],
             timing.vote_deadline_ms,
             |millis| {
-                let consortium = context.get_consortium();
                 let configuration = consortium.get_configuration(consortium.get_epoch_at(millis));
-                context.probes.stall_reports.have_clocks_passed(configuration, millis)
+                stall_reports.have_clocks_passed(configuration, millis)
             },
         )
     }
 
-    /// Returns the earlier and the later of the other groups' times, once both have answered.
-    pub fn find_other_millis(&self, own_group: GroupId) -> Option<[u64; 2]> {
-        let samples = self.0.lock().samples;
-        let [first, second] = own_group.get_others().map(|it| samples[it].map(Sample::get_millis));
-        Some([first?.min(second?), first?.max(second?)])
+    /// Returns the time of each other group that has ever answered.
+    pub fn list_other_millis(&self) -> Vec<u64> {
+        self.0.lock().list_other_millis()
+    }
+
+    /// Returns the latest time that two other groups have reached, and the earliest that two have not
+    /// passed. If three other groups have answered, both are their median.
+    pub fn find_other_millis(&self) -> Option<[u64; 2]> {
+        let others = self.list_other_millis();
+        Some([*others.iter().nth_back(1)?, *others.get(1)?])
     }
 
     /// Returns what a voter adds to `own_millis` of its wall clock. It is 0 for ordinary skew, and if
-    /// neither the ledger nor the elapsed time bears out the other groups' time.
-    pub fn compute_lag_millis(&self, context: &NodeContext, own_millis: u64) -> u64 {
-        let epoch = context.replica.get_state().get_head().next_epoch;
-        let timing = context.get_consortium().get_configuration(epoch).timing;
+    /// neither the ledger nor the elapsed time supports the other groups' time.
+    pub fn compute_lag_millis(
+        &self,
+        own_millis: u64,
+        next_epoch: Epoch,
+        consortium: &Consortium,
+    ) -> u64 {
+        let timing = consortium.get_configuration(next_epoch).timing;
         let accepted_millis = self.0.lock().accepted.map_or(0, Sample::get_millis);
-        let expected_millis = timing.get_close_millis(epoch).max(accepted_millis);
-        match self.find_other_millis(context.group) {
+        let expected_millis = timing.get_close_millis(next_epoch).max(accepted_millis);
+        match self.find_other_millis() {
             Some([millis, _])
                 if millis > own_millis.saturating_add(MAX_LEAD_MILLIS)
                     && millis <= expected_millis.saturating_add(timing.vote_deadline_ms) =>
@@ -146,58 +167,25 @@ impl ClockLimit {
         }
     }
 
-    /// Every voter polls, so that a new leader has samples, and open connections to the other groups.
-    /// A learner polls after a step of its clock, to learn the time at which to verify certificates.
-    pub async fn poll_other_groups(&self, context: &NodeContext) {
-        let mut statuses = context.replica.watch_status();
-        loop {
-            tokio::select! {
-                biased;
-                status = statuses.wait_for(|it| it.is_voter(&context.name)) => if status.is_err() {
-                    return;
-                },
-                () = context.client.wait_for_clock_step() => {}
-            }
-            let is_limiting = (context.get_group_millis())
-                .is_ok_and(|millis| self.limit_millis(context, millis) < millis);
-            let is_due = |group: &GroupId| {
-                let sample = self.0.lock().samples[*group];
-                is_limiting
-                    || sample
-                        .is_none_or(|Sample(_, time)| time.elapsed() >= IDLE_CLOCK_POLL_INTERVAL)
-            };
-            let groups = context.group.get_others().into_iter().filter(is_due);
-            let polls = groups.map(|group| self.poll_group(context, group));
-            let poll_groups = async {
-                join_all(polls).await;
-                let mut state = self.0.lock();
-                state.has_polled = GroupId::ALL.iter().any(|&group| state.samples[group].is_some());
-            };
-            tokio::join!(poll_groups, sleep(CLOCK_POLL_INTERVAL));
-        }
+    pub fn add_sample(&self, group: GroupId, unix_millis: u64) {
+        self.0.lock().samples[group] = Some(Sample(unix_millis, Instant::now()));
     }
 
-    async fn poll_group(&self, context: &NodeContext, group: GroupId) {
-        let poll_node = async |peer| {
-            let (sent_at, wall_millis) = (Instant::now(), context.host.get_unix_millis());
-            if let Ok(status) =
-                context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await
-            {
-                self.0.lock().samples[group] = Some(Sample(status.unix_millis, Instant::now()));
-                context.client.add_time_sample(
-                    &peer.party,
-                    status.unix_millis,
-                    sent_at,
-                    wall_millis,
-                );
-            }
-        };
-        join_all(list_voters(context, group).into_iter().map(poll_node)).await;
+    pub fn find_sample_age(&self, group: GroupId) -> Option<Duration> {
+        self.0.lock().samples[group].map(|Sample(_, time)| time.elapsed())
+    }
+
+    /// Records that every other group has had the time to answer.
+    pub fn finish_poll(&self) {
+        let mut state = self.0.lock();
+        state.has_polled = !state.list_other_millis().is_empty();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use sodalis_protocol::GroupSet;
+
     use super::*;
 
     const DAY_MILLIS: u64 = 86_400_000;
@@ -205,16 +193,16 @@ mod tests {
 
     /// Group a and the others have clocks with `offsets` for `seconds`, while the ledger is stopped.
     /// Returns by how much group a's limited time is then ahead.
-    async fn run_clocks(
+    async fn run_clocks<const COUNT: usize>(
         (state, start_time): &mut (ClockState, Instant),
-        (own_offset, offsets): (i64, [Option<i64>; 2]),
+        (own_offset, offsets): (i64, [Option<i64>; COUNT]),
         seconds: u64,
     ) -> i64 {
         let mut lead_millis = 0;
         for _ in 0..seconds {
             sleep(Duration::from_secs(1)).await;
             let true_millis = Sample(START_MILLIS, *start_time).get_millis();
-            for (group, offset) in GroupId::A.get_others().into_iter().zip(offsets) {
+            for (group, offset) in GroupSet::FOUR.without(GroupId::A).into_iter().zip(offsets) {
                 let create_sample = |it| Sample(true_millis.strict_add_signed(it), Instant::now());
                 state.samples[group] = offset.map(create_sample).or(state.samples[group]);
             }
@@ -250,6 +238,23 @@ mod tests {
         run_clocks(&mut clocks, CORRECT, 100).await;
         assert_eq!(run_clocks(&mut clocks, (DAY, [Some(DAY); 2]), 60).await, 0);
         assert_eq!(run_clocks(&mut clocks, (DAY, [Some(DAY); 2]), 2).await, DAY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn three_of_four_groups_decide_whatever_the_fourth_reports() {
+        for fourth in [None, Some(0), Some(-DAY), Some(2 * DAY)] {
+            let mut clocks = (ClockState::default(), Instant::now());
+            sleep(Duration::from_secs(600)).await;
+            assert_eq!(run_clocks(&mut clocks, (0, [Some(0), Some(0), fourth]), 1).await, 0);
+            assert_eq!(
+                run_clocks(&mut clocks, (9_000, [Some(0), Some(0), fourth]), 1).await,
+                1_000
+            );
+            assert_eq!(
+                run_clocks(&mut clocks, (DAY, [Some(DAY), Some(DAY), fourth]), 62).await,
+                DAY
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

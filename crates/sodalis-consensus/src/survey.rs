@@ -1,0 +1,150 @@
+//! What a starting node learns about the logs of its group, and what it concludes from that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use openraft::impls::leader_id_adv::LeaderId;
+use sodalis_base::Name;
+
+use crate::StateMachine;
+use crate::messages::{LogReport, QueryLog};
+use crate::node::Node;
+use crate::storage::{LogStore, LogSummary};
+use crate::types::{LogId, NodeId};
+
+/// The answers to one round of [`QueryLog`], including this node's own.
+pub struct Survey {
+    pub own_id: NodeId,
+    pub reports: BTreeMap<NodeId, LogReport>,
+}
+
+impl Survey {
+    fn get_highest_log(&self) -> &LogSummary {
+        let logs = self.reports.values().map(|report| &report.log);
+        logs.max_by_key(|log| &log.last_log_id).expect("a survey includes the node's own report")
+    }
+
+    pub fn get_highest_leader_id(&self) -> Option<&LeaderId<u64, NodeId>> {
+        self.reports.values().filter_map(|report| Some(&report.log.vote.as_ref()?.leader_id)).max()
+    }
+
+    /// Returns the node that answered as the leader, with its address.
+    pub fn find_leader(&self) -> Option<(&NodeId, &String)> {
+        let leaders = self.reports.iter().filter(|(_, report)| report.is_leader);
+        let (node_id, report) = leaders
+            .max_by_key(|(_, report)| report.log.vote.as_ref().map(|vote| &vote.leader_id))?;
+        Some((node_id, report.log.membership.get_node(node_id)?))
+    }
+
+    /// Returns the voters, and the holder of the highest vote, which may still lead after it has
+    /// been made a learner.
+    fn list_required_nodes(&self) -> impl Iterator<Item = (&NodeId, &String)> {
+        let membership = &self.get_highest_log().membership;
+        let vote_holder = self.get_highest_leader_id().map(|leader_id| leader_id.node_id.clone());
+        let node_ids: BTreeSet<_> = membership.voter_ids().chain(vote_holder).collect();
+        membership.nodes().filter(move |(node_id, _)| node_ids.contains(node_id))
+    }
+
+    /// During a change of the voters, both the old and the new ones must have such a majority.
+    fn is_true_of_majority(&self, predicate: impl Fn(&LogReport) -> bool) -> bool {
+        let voter_sets = self.get_highest_log().membership.get_joint_config();
+        !voter_sets.is_empty() && voter_sets.iter().all(|it| self.is_true_of_most(it, &predicate))
+    }
+
+    fn is_true_of_most(
+        &self,
+        voters: &BTreeSet<NodeId>,
+        predicate: impl Fn(&LogReport) -> bool,
+    ) -> bool {
+        let matching =
+            voters.iter().filter(|voter| self.reports.get(voter).is_some_and(&predicate));
+        2 * matching.count() > voters.len()
+    }
+
+    /// A voter that has not caught up counts as starting, because it may still lack what it forgot.
+    pub fn is_majority_starting(&self) -> bool {
+        let voter_sets = self.get_highest_log().membership.get_joint_config();
+        voter_sets.iter().any(|voters| self.is_true_of_most(voters, |report| !report.is_caught_up))
+    }
+
+    /// Returns whether this node is one of a majority of voters that have logs, and none has a leader.
+    pub fn is_leaderless_majority(&self) -> bool {
+        // Entry 0 only creates the group.
+        let has_log =
+            |report: &LogReport| report.log.last_log_id.as_ref().is_some_and(|id| id.index > 0);
+        self.get_highest_log().membership.voter_ids().any(|voter| voter == self.own_id)
+            && self.is_true_of_majority(has_log)
+            && self.reports.values().all(|report| !report.has_leader)
+    }
+
+    /// Returns whether this node and every other configured voter have no log, and agree on who the
+    /// voters are.
+    pub fn is_new_group(&self, voters: &BTreeMap<Name, String>) -> bool {
+        voters.contains_key(&self.own_id.0)
+            && self.get_highest_log().last_log_id.is_none()
+            && voters.keys().all(|name| {
+                let report = self.reports.get(&NodeId(name.clone()));
+                report.is_some_and(|report| report.configured_voters.iter().eq(voters.keys()))
+            })
+    }
+
+    /// Returns whether every voter, and any other node that may lead, has answered.
+    pub fn is_complete(&self) -> bool {
+        self.list_required_nodes().all(|(node_id, _)| self.reports.contains_key(node_id))
+    }
+
+    /// Returns the highest log id that a candidate can have, if this node is a member.
+    pub fn find_candidate_log_id(&self) -> Option<LogId> {
+        let membership = &self.get_highest_log().membership;
+        membership.get_node(&self.own_id)?;
+        // An entry that only learners hold is not committed, and no candidate could supply it.
+        let voter_reports = membership.voter_ids().filter_map(|voter| self.reports.get(&voter));
+        let reports = voter_reports.chain(self.reports.values().filter(|report| report.is_leader));
+        reports.filter_map(|report| report.log.last_log_id.clone()).max()
+    }
+}
+
+/// Queries the configured voters, and then any further voters that the answers name.
+pub async fn survey_voters<S: StateMachine>(
+    node: &Node<S>,
+    log_store: &LogStore,
+    known_leader: Option<(NodeId, String)>,
+) -> Survey {
+    let config = &node.config;
+    let own_id = config.get_node_id();
+    let own_report = node.create_log_report(log_store);
+    let mut queried = BTreeSet::from([own_id.clone()]);
+    let mut survey = Survey { reports: BTreeMap::from([(own_id.clone(), own_report)]), own_id };
+    loop {
+        let configured =
+            config.voters.iter().map(|(name, address)| (NodeId(name.clone()), address));
+        let required = survey.list_required_nodes().map(|(id, address)| (id.clone(), address));
+        let known_leader = known_leader.iter().map(|(id, address)| (id.clone(), address));
+        let queries: Vec<_> = (configured.chain(required).chain(known_leader))
+            .filter(|(node_id, _)| queried.insert(node_id.clone()))
+            .map(|(node_id, address)| (node.network.create_client(&node_id, address), node_id))
+            .map(|(client, node_id)| async move {
+                let query = QueryLog { voter: config.find_own_voter() };
+                let report = client.call_node(query, config.timeouts.election).await.ok()?;
+                Some((node_id, report))
+            })
+            .collect();
+        if queries.is_empty() {
+            return survey;
+        }
+        survey.reports.extend(join_all(queries).await.into_iter().flatten());
+    }
+}
+
+/// Returns whether a node that `survey` takes for a learner has a leader. If the surveyed logs are
+/// old, that node may have become a voter since.
+pub async fn has_learner_with_leader<S: StateMachine>(node: &Node<S>, survey: &Survey) -> bool {
+    let membership = &survey.get_highest_log().membership;
+    let queries = membership.non_write_voter_ids().map(|node_id| async move {
+        let client = node.network.create_client(&node_id, membership.get_node(&node_id)?);
+        let report =
+            client.call_node(QueryLog { voter: None }, node.config.timeouts.election).await.ok()?;
+        Some(report.has_leader)
+    });
+    join_all(Vec::from_iter(queries)).await.contains(&Some(true))
+}
