@@ -87,7 +87,8 @@ impl Planner<'_> {
         (window.start.0..end_epoch.0).map(Epoch)
     }
 
-    fn plan_rosters(&self) -> Vec<Record> {
+    /// Returns the records that update the other groups' rosters.
+    pub fn plan_rosters(&self) -> Vec<Record> {
         let is_newer = |group: &GroupId| {
             self.store.get_roster(*group).generation > self.state.get_roster(*group).generation
         };

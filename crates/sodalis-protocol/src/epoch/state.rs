@@ -270,8 +270,14 @@ impl GroupState {
         self.logical_millis
     }
 
-    pub fn get_fence(&self) -> Fence {
-        self.fence
+    pub fn get_fence(&self) -> &Fence {
+        &self.fence
+    }
+
+    /// Returns whether the group has neither adopted nor signed an entry.
+    pub fn is_empty(&self) -> bool {
+        self.final_epochs.is_empty()
+            && self.open_epochs.values().all(|open| open.unsigned_entry.is_none())
     }
 
     pub fn is_in_maintenance(&self) -> bool {

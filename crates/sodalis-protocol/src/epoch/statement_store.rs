@@ -95,8 +95,8 @@ impl StatementStore {
 
     /// Keeps the [`StatementSet::fence_end_epoch`] that `sender` has just reported.
     pub fn insert_fence_report(&mut self, sender: GroupId, end_epoch: Option<Epoch>, state: &GroupState) {
-        if self.own_fence != state.get_fence() {
-            (self.own_fence, self.fence_end_epochs) = (state.get_fence(), PerGroup::default());
+        if self.own_fence != *state.get_fence() {
+            (self.own_fence, self.fence_end_epochs) = (*state.get_fence(), PerGroup::default());
         }
         self.fence_end_epochs[sender] = end_epoch;
     }
@@ -187,7 +187,7 @@ impl StatementStore {
     /// Returns whether the other `group` is fenced for `epoch`, if it has reported that since the last
     /// restart in `state`.
     pub(super) fn find_fence_status(&self, epoch: Epoch, group: GroupId, state: &GroupState) -> Option<bool> {
-        let end_epoch = self.fence_end_epochs[group].filter(|_| self.own_fence == state.get_fence())?;
+        let end_epoch = self.fence_end_epochs[group].filter(|_| self.own_fence == *state.get_fence())?;
         Some(epoch < end_epoch)
     }
 
