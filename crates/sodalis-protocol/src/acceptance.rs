@@ -63,7 +63,13 @@ impl AcceptanceCertificate {
         let quorum = consortium.get_configuration(epoch).get_quorums().acceptance;
         let signatures = BTreeMap::from_iter(acceptances.map(|it| (it.group, it.signature)));
         let signatures = BTreeMap::from_iter(signatures.into_iter().take(quorum));
-        (signatures.len() == quorum).then_some(Self { epoch, member, submission_id, gap, signatures })
+        (signatures.len() == quorum).then_some(Self {
+            epoch,
+            member,
+            submission_id,
+            gap,
+            signatures,
+        })
     }
 
     pub fn verify_signatures(&self, consortium: &Consortium) -> Result<(), CertificateError> {

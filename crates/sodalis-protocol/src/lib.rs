@@ -24,7 +24,8 @@ pub use config::{Configuration, Consortium, DetectionSettings, DetectionSettings
 pub use ids::{Digest, Epoch, Name, NameError, Party, is_network_address};
 pub use loss::{Gap, Gaps, Loss, LossCause, count_partial_members};
 pub use signing::{
-    KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement, StatementSigning,
+    KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
+    StatementSigning,
 };
 pub use sodalis_base::groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Triple};
 use sodalis_base::ids;

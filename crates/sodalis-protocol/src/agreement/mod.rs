@@ -45,7 +45,10 @@ pub struct Instance {
 pub enum Value {
     Manifest(Digest),
     /// A withheld epoch has no `body_hash`.
-    Result { manifest_hash: Digest, body_hash: Option<Digest> },
+    Result {
+        manifest_hash: Digest,
+        body_hash: Option<Digest>,
+    },
     Failure,
 }
 
@@ -57,7 +60,9 @@ impl Value {
 
     pub fn get_manifest_hash(self) -> Option<Digest> {
         match self {
-            Self::Manifest(manifest_hash) | Self::Result { manifest_hash, .. } => Some(manifest_hash),
+            Self::Manifest(manifest_hash) | Self::Result { manifest_hash, .. } => {
+                Some(manifest_hash)
+            }
             Self::Failure => None,
         }
     }

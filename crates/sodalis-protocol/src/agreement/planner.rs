@@ -84,7 +84,9 @@ impl<'a, R: ValueRules> AgreementPlanner<'a, R> {
         }
         let own_proposal = self.create_proposal(timer_millis).map(Arc::new);
         let prepare = (own_proposal.as_deref().or_else(|| self.find_justified_proposal()))
-            .filter(|proposal| self.state.prepared.is_none() && self.rules.is_stored(proposal.value))
+            .filter(|proposal| {
+                self.state.prepared.is_none() && self.rules.is_stored(proposal.value)
+            })
             .map(|&Proposal { view, value, .. }| AgreementRecord::Prepare { view, value });
         own_proposal.map(AgreementRecord::Propose).into_iter().chain(prepare).collect()
     }
@@ -177,9 +179,11 @@ impl<'a, R: ValueRules> AgreementPlanner<'a, R> {
         statements.iter().find_map(|first| {
             let (view, value) = (first.view, get_value(first.phase));
             let quorum = value.get_quorum(self.quorums);
-            let equal = statements.iter().filter(|it| (it.view, get_value(it.phase)) == (view, value));
+            let equal =
+                statements.iter().filter(|it| (it.view, get_value(it.phase)) == (view, value));
             (equal.clone().count() >= quorum && self.rules.is_usable(value)).then(|| {
-                let signatures = BTreeMap::from_iter(equal.take(quorum).map(|it| (it.group, it.signature)));
+                let signatures =
+                    BTreeMap::from_iter(equal.take(quorum).map(|it| (it.group, it.signature)));
                 Certificate { view, value, signatures }
             })
         })

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Certificate, Commit, Instance, InstanceStatements, Phase, Prepare, Proposal, SignedPhase, Value,
-    View, ViewChange, ViewStatement,
+    Certificate, Commit, Instance, InstanceStatements, Phase, Prepare, Proposal, SignedPhase,
+    Value, View, ViewChange, ViewStatement,
 };
 use crate::{GroupId, SignatureError, StatementSigning};
 
@@ -15,7 +15,10 @@ use crate::{GroupId, SignatureError, StatementSigning};
 pub enum AgreementRecord {
     EnterView(View),
     Propose(Arc<Proposal>),
-    Prepare { view: View, value: Value },
+    Prepare {
+        view: View,
+        value: Value,
+    },
     /// Has a `Prepare` certificate.
     Lock(Certificate),
     /// Has a `Commit` certificate.
@@ -73,7 +76,9 @@ impl AgreementState {
             AgreementRecord::Prepare { view, value } if view == self.view && view > 0 => {
                 self.prepared.get_or_insert(value);
             }
-            AgreementRecord::Lock(lock) if lock.view == self.view && lock_view < Some(self.view) => {
+            AgreementRecord::Lock(lock)
+                if lock.view == self.view && lock_view < Some(self.view) =>
+            {
                 self.lock = Some(lock);
             }
             // The certificate replaces all statements of later views.

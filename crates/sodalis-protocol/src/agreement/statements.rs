@@ -195,8 +195,11 @@ impl Verifier<'_> {
         let Some(Certificate { view, value, ref signatures }) = *certificate else { return Ok(()) };
         let Self { instance, consortium, .. } = *self;
         let quorum = value.get_quorum(consortium.get_configuration(instance.epoch).get_quorums());
-        Ok(verify_quorum(signatures, quorum, instance.epoch, consortium, |group| {
-            ViewStatement { instance, group, view, phase: create_phase(value) }
+        Ok(verify_quorum(signatures, quorum, instance.epoch, consortium, |group| ViewStatement {
+            instance,
+            group,
+            view,
+            phase: create_phase(value),
         })?)
     }
 }

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use super::{EpochState, GroupState, Planner};
-use crate::config::Timing;
 use crate::Epoch;
+use crate::config::Timing;
 
 /// The epochs whose manifest is decided but not admitted, each with the Unix milliseconds at which
 /// the leader first saw that. Volatile.

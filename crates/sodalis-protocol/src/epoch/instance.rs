@@ -38,7 +38,10 @@ impl Planner<'_> {
             quorums: self.consortium.get_configuration(epoch).get_quorums(),
             state: open.get_agreement(instance.subject),
             statements: &self.store.get_instance(instance, self.consortium),
-            silent_groups: replaced.chain(self.silent_groups).chain(rules.list_absent_groups()).collect(),
+            silent_groups: replaced
+                .chain(self.silent_groups)
+                .chain(rules.list_absent_groups())
+                .collect(),
             rules,
         };
         let records = if let Some(decision) = planner.find_decision() {

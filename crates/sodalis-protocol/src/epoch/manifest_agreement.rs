@@ -42,9 +42,11 @@ impl Planner<'_> {
     /// if both others have reported since its restart that they are not fenced: one of them is honest
     /// and remembers what it has signed.
     pub(super) fn is_fenced(&self, epoch: Epoch) -> bool {
-        let is_unfenced = |group| self.store.find_fence_status(epoch, group, self.state) == Some(false);
+        let is_unfenced =
+            |group| self.store.find_fence_status(epoch, group, self.state) == Some(false);
         self.state.get_fence().covers(epoch)
-            && !(self.needs_all_groups(epoch) && self.list_other_groups(epoch).into_iter().all(is_unfenced))
+            && !(self.needs_all_groups(epoch)
+                && self.list_other_groups(epoch).into_iter().all(is_unfenced))
     }
 
     /// Returns whether two groups are fenced for `epoch`, which leaves no quorum for its manifest, and
@@ -98,7 +100,8 @@ impl<'a> ManifestRules<'a> {
         // One seal may be a faulty group's, with a submission that has no certificate.
         let mut exclusions = [None].into_iter().chain(seals.clone().map(|seal| Some(seal.group)));
         let union = exclusions.find_map(|excluded| {
-            let inputs = Vec::from_iter(seals.clone().filter(|it| Some(it.group) != excluded).cloned());
+            let inputs =
+                Vec::from_iter(seals.clone().filter(|it| Some(it.group) != excluded).cloned());
             let SealUnion { manifest, hash, .. } = rules.unite_seals(&inputs)?;
             Some((ValidValue { value: Value::Manifest(hash), inputs }, manifest))
         });
@@ -126,13 +129,15 @@ impl<'a> ManifestRules<'a> {
             .filter(|equal| equal.len() < quorums.one_honest)
             .map(|equal| self.find_certificate(equal[0]))
             .collect::<Option<_>>()?;
-        let union = Manifest::from_contributions(self.epoch, first.configuration_hash, contributions);
+        let union =
+            Manifest::from_contributions(self.epoch, first.configuration_hash, contributions);
         Some(SealUnion { hash: union.compute_hash(), manifest: Arc::new(union), certificates })
     }
 
     /// Returns the content of `value`, unless it is for another configuration version.
     fn find_manifest(&self, value: Value) -> Option<&'a Arc<Manifest>> {
-        let (Value::Manifest(hash), Planner { store, consortium, .. }) = (value, self.planner) else {
+        let (Value::Manifest(hash), Planner { store, consortium, .. }) = (value, self.planner)
+        else {
             return None;
         };
         (self.open.manifests.get(&hash).or_else(|| store.find_manifest(self.epoch, hash)))
@@ -181,7 +186,8 @@ impl InstanceRules for ManifestRules<'_> {
         let AgreementRecord::Propose(proposal) = record else { return };
         let union = self.unite_seals(&proposal.inputs);
         for certificate in union.into_iter().flat_map(|union| union.certificates).cloned() {
-            if !plan.state.is_certified(self.epoch, &certificate.member, certificate.submission_id) {
+            if !plan.state.is_certified(self.epoch, &certificate.member, certificate.submission_id)
+            {
                 plan.add_record(Record::Certify { certificate, is_timely: false });
             }
         }

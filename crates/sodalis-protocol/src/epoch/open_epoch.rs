@@ -109,7 +109,8 @@ impl EpochState {
 
     pub(super) fn seal_submissions(&mut self, epoch: Epoch, configuration_hash: Digest) {
         if !self.is_sealed {
-            let seal = Manifest::from_contributions(epoch, configuration_hash, self.list_certified());
+            let seal =
+                Manifest::from_contributions(epoch, configuration_hash, self.list_certified());
             self.manifest_agreement.input = Some(Value::Manifest(self.add_manifest(seal.into())));
             (self.is_sealed, self.participation.is_complete) = (true, true);
         }

@@ -22,7 +22,8 @@ impl Planner<'_> {
         if epoch < self.min_outcome_epoch {
             return;
         }
-        let (instance, open) = (Instance { epoch, subject: Subject::Outcome }, plan.get_epoch(epoch));
+        let (instance, open) =
+            (Instance { epoch, subject: Subject::Outcome }, plan.get_epoch(epoch));
         let rules = OutcomeRules::new(self, instance, &open);
         let proposed_value = self.plan_instance(instance, &rules, plan);
         if plan.get_epoch(epoch).is_outcome_decided() {
@@ -88,7 +89,9 @@ impl<'a> OutcomeRules<'a> {
         let epoch = instance.epoch;
         let mut votes = planner.store.list_votes(epoch);
         let decisions = Vec::from_iter(votes.iter().map(|vote| vote.decision));
-        votes.sort_by_key(|vote| Reverse(decisions.iter().filter(|it| **it == vote.decision).count()));
+        votes.sort_by_key(|vote| {
+            Reverse(decisions.iter().filter(|it| **it == vote.decision).count())
+        });
         let mut rules = Self { planner, epoch, open, votes, valid_values: Vec::new() };
         let statements = planner.store.get_instance(instance, planner.consortium);
         let inputs = Vec::from_iter(statements.iter_values().filter_map(|it| it.input.clone()));
@@ -123,7 +126,8 @@ impl<'a> OutcomeRules<'a> {
             return Some(LocalVote::Abort(AbortReason::Timeout));
         }
         if !open.find_decided_manifest()?.is_evaluated(planner.consortium) {
-            let value = Value::Result { manifest_hash: open.decided_manifest_hash?, body_hash: None };
+            let value =
+                Value::Result { manifest_hash: open.decided_manifest_hash?, body_hash: None };
             return self.is_usable(value).then_some(LocalVote::Withhold);
         }
         (open.manifest.is_none() && planner.is_shed(epoch))
@@ -133,7 +137,9 @@ impl<'a> OutcomeRules<'a> {
     /// Returns a reason if so many other groups have aborted that this group's abort completes a quorum.
     fn find_abort_reason_of_others(&self) -> Option<AbortReason> {
         let mut aborts = self.votes.iter().filter_map(|vote| match vote.decision {
-            Decision::Abort(reason) if vote.group != self.planner.group => Some((vote.group, reason)),
+            Decision::Abort(reason) if vote.group != self.planner.group => {
+                Some((vote.group, reason))
+            }
             _ => None,
         });
         let group_count = GroupSet::from_iter(aborts.clone().map(|(group, _)| group)).len();

@@ -143,9 +143,16 @@ impl Planner<'_> {
         let signature_count = outcome.get_signature_count(quorums);
         let signatures =
             BTreeMap::from_iter(self.store.list_signatures(epoch, hash).take(signature_count));
-        let votes = if outcome == Outcome::Failed { open.failure_votes.clone() } else { Vec::new() };
-        (signatures.len() == signature_count)
-            .then_some(Entry { epoch, previous_hash, outcome, hash, signatures, votes })
+        let votes =
+            if outcome == Outcome::Failed { open.failure_votes.clone() } else { Vec::new() };
+        (signatures.len() == signature_count).then_some(Entry {
+            epoch,
+            previous_hash,
+            outcome,
+            hash,
+            signatures,
+            votes,
+        })
     }
 
     /// Returns whether a successor inherits `epoch` from `group`.

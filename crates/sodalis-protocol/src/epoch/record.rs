@@ -19,39 +19,81 @@ use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
 pub enum Record {
     /// The group has the shares, and signs an acceptance for a member's first id. If the upload
     /// `is_timely`, that is within `seal_deadline_ms`, the group waits for `member` in the next epoch.
-    Accept { epoch: Epoch, member: Name, submission_id: Digest, is_timely: bool },
+    Accept {
+        epoch: Epoch,
+        member: Name,
+        submission_id: Digest,
+        is_timely: bool,
+    },
     /// Adds a submission to the group's seal, unless the group has sealed.
-    Certify { certificate: Arc<AcceptanceCertificate>, is_timely: bool },
+    Certify {
+        certificate: Arc<AcceptanceCertificate>,
+        is_timely: bool,
+    },
     /// The group waits for `member` although it missed the previous epoch.
-    Announce { epoch: Epoch, member: Name },
+    Announce {
+        epoch: Epoch,
+        member: Name,
+    },
     /// The group has verified the member's [`Abstention`](super::Abstention).
-    Abstain { epoch: Epoch, member: Name },
+    Abstain {
+        epoch: Epoch,
+        member: Name,
+    },
     /// Makes the certified submissions the group's input to the agreement on the manifest.
-    Seal { epoch: Epoch, configuration_hash: Digest },
+    Seal {
+        epoch: Epoch,
+        configuration_hash: Digest,
+    },
     /// Supplies a manifest that a later `Agree` names by its hash.
     AddManifest(Arc<Manifest>),
     /// Supplies the votes that the entry of `epoch` cites if it fails.
-    AddFailureVotes { epoch: Epoch, votes: Vec<Signed<Vote>> },
+    AddFailureVotes {
+        epoch: Epoch,
+        votes: Vec<Signed<Vote>>,
+    },
     /// Takes a step in an agreement instance.
-    Agree { instance: Instance, record: AgreementRecord },
+    Agree {
+        instance: Instance,
+        record: AgreementRecord,
+    },
     /// Starts the evaluation of the decided manifest.
-    Admit { epoch: Epoch },
+    Admit {
+        epoch: Epoch,
+    },
     /// The result body with this hash, which another group has computed, is durable in the group.
-    StoreBody { epoch: Epoch, body_hash: Digest },
+    StoreBody {
+        epoch: Epoch,
+        body_hash: Digest,
+    },
     /// Casts the group's only vote. A vote for a result needs the decided manifest.
-    Vote { epoch: Epoch, vote: LocalVote },
+    Vote {
+        epoch: Epoch,
+        vote: LocalVote,
+    },
     /// Appends a verified entry to the ledger, even if the group signed another one.
     Adopt(Entry),
     /// Adopts the result that the group has approved, without repeating its manifest.
-    AdoptApproved { epoch: Epoch, hash: Digest, signatures: BTreeMap<GroupId, Signature> },
+    AdoptApproved {
+        epoch: Epoch,
+        hash: Digest,
+        signatures: BTreeMap<GroupId, Signature>,
+    },
     /// Continues from a later verified entry, because no group retains those in between.
     Resume(Entry),
     /// Discards final epochs before `epoch`, which a majority of voters has stored.
-    Compact { epoch: Epoch },
+    Compact {
+        epoch: Epoch,
+    },
     /// Replaces a roster of a lower generation.
-    SetRoster { group: GroupId, roster: Roster },
+    SetRoster {
+        group: GroupId,
+        roster: Roster,
+    },
     /// Moves the logical clock forward.
-    AdvanceClock { unix_millis: u64 },
+    AdvanceClock {
+        unix_millis: u64,
+    },
     /// A record that release 0.3.0 or an earlier one wrote.
     Legacy(LegacyRecord),
     Fence(FenceRecord),

@@ -138,7 +138,8 @@ impl Planner<'_> {
         };
         let configuration = self.consortium.get_configuration(epoch);
         let (timing, elapsed_ms) = (configuration.timing, self.get_millis_since_close(epoch));
-        let certified = BTreeMap::from_iter(open.list_certified().map(|(name, _, gap)| (name, gap)));
+        let certified =
+            BTreeMap::from_iter(open.list_certified().map(|(name, _, gap)| (name, gap)));
         if certified.len() == configuration.members.len()
             || elapsed_ms >= timing.max_seal_deadline_ms
         {
@@ -156,9 +157,10 @@ impl Planner<'_> {
             false => 0,
         };
         // After a start, an outage or an abort, absence from the previous epoch says nothing.
-        let is_expectation_reliable = self.state.find_participation(previous).is_some_and(|known| {
-            known.is_complete && known.uploaded.len() >= configuration.min_contributors
-        });
+        let is_expectation_reliable =
+            self.state.find_participation(previous).is_some_and(|known| {
+                known.is_complete && known.uploaded.len() >= configuration.min_contributors
+            });
         if has_enough_contributors
             && is_expectation_reliable
             && missing.clone().all(|name| self.state.is_straggler(epoch, name))
@@ -179,7 +181,9 @@ impl Planner<'_> {
 
     fn is_sealed_by_all_others(&self, epoch: Epoch, member: &Name) -> bool {
         self.list_other_groups(epoch).into_iter().all(|group| {
-            self.store.find_seal(epoch, group).is_some_and(|it| it.contributors.contains_key(member))
+            self.store
+                .find_seal(epoch, group)
+                .is_some_and(|it| it.contributors.contains_key(member))
         })
     }
 }

@@ -49,7 +49,8 @@ impl StatementSigner {
             }
             let statements = &self.cache[&epoch].1;
             if **statements != EpochStatements::default() {
-                set.certificates.extend(list_disputed_certificates(planner, epoch, open, statements));
+                set.certificates
+                    .extend(list_disputed_certificates(planner, epoch, open, statements));
                 set.epochs.insert(epoch, statements.clone());
             }
         }
@@ -63,8 +64,9 @@ fn sign_epoch(
     SigningInput { open, signs_manifest, signs_outcome }: &SigningInput,
     keys: &impl StatementSigning,
 ) -> Result<EpochStatements, SignatureError> {
-    let sign_instance =
-        |subject| open.get_agreement(subject).sign_statements(Instance { epoch, subject }, group, keys);
+    let sign_instance = |subject| {
+        open.get_agreement(subject).sign_statements(Instance { epoch, subject }, group, keys)
+    };
     let mut statements = EpochStatements::default();
     if *signs_manifest {
         statements.manifest = sign_instance(Subject::Manifest)?;

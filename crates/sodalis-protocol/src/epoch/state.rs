@@ -109,7 +109,14 @@ impl GroupState {
                 if let Some(approved) = self.find_approved_entry(epoch, hash) {
                     let (UnsignedEntry { previous_hash, outcome, .. }, votes) =
                         (approved.clone(), Vec::new());
-                    self.adopt_entry(Entry { epoch, previous_hash, outcome, hash, signatures, votes });
+                    self.adopt_entry(Entry {
+                        epoch,
+                        previous_hash,
+                        outcome,
+                        hash,
+                        signatures,
+                        votes,
+                    });
                 }
             }
             Record::Resume(entry) => self.resume_at_entry(entry),
@@ -201,7 +208,8 @@ impl GroupState {
         let entry = previous.unsigned_entry.as_ref()?;
         let decided = previous.outcome_agreement.get_decided_value();
         let is_certain = entry.outcome == Outcome::Failed
-            || decided.and_then(|value| previous.find_outcome(value)).as_ref() == Some(&entry.outcome);
+            || decided.and_then(|value| previous.find_outcome(value)).as_ref()
+                == Some(&entry.outcome);
         is_certain.then_some(entry.hash)
     }
 

@@ -94,7 +94,12 @@ impl StatementStore {
     }
 
     /// Keeps the [`StatementSet::fence_end_epoch`] that `sender` has just reported.
-    pub fn insert_fence_report(&mut self, sender: GroupId, end_epoch: Option<Epoch>, state: &GroupState) {
+    pub fn insert_fence_report(
+        &mut self,
+        sender: GroupId,
+        end_epoch: Option<Epoch>,
+        state: &GroupState,
+    ) {
         if self.own_fence != *state.get_fence() {
             (self.own_fence, self.fence_end_epochs) = (*state.get_fence(), PerGroup::default());
         }
@@ -143,7 +148,9 @@ impl StatementStore {
         self.entries = self.entries.split_off(&epoch);
     }
 
-    pub(super) fn list_epochs(&self) -> impl Iterator<Item = (Epoch, &PerGroup<Arc<EpochStatements>>)> {
+    pub(super) fn list_epochs(
+        &self,
+    ) -> impl Iterator<Item = (Epoch, &PerGroup<Arc<EpochStatements>>)> {
         self.statements.iter().map(|(epoch, statements)| (*epoch, statements))
     }
 
@@ -186,8 +193,14 @@ impl StatementStore {
 
     /// Returns whether the other `group` is fenced for `epoch`, if it has reported that since the last
     /// restart in `state`.
-    pub(super) fn find_fence_status(&self, epoch: Epoch, group: GroupId, state: &GroupState) -> Option<bool> {
-        let end_epoch = self.fence_end_epochs[group].filter(|_| self.own_fence == *state.get_fence())?;
+    pub(super) fn find_fence_status(
+        &self,
+        epoch: Epoch,
+        group: GroupId,
+        state: &GroupState,
+    ) -> Option<bool> {
+        let end_epoch =
+            self.fence_end_epochs[group].filter(|_| self.own_fence == *state.get_fence())?;
         Some(epoch < end_epoch)
     }
 

@@ -65,7 +65,9 @@ pub enum StatementError {
     Oversized,
     #[error("the statement set is from configuration version {0}, which this node lacks")]
     UnknownVersion(u32),
-    #[error("a statement under epoch {0} is oversized, or names another epoch, group, view or hash")]
+    #[error(
+        "a statement under epoch {0} is oversized, or names another epoch, group, view or hash"
+    )]
     Misplaced(Epoch),
     #[error(transparent)]
     Signature(#[from] SignatureError),
@@ -127,11 +129,13 @@ impl EpochStatements {
             return Err(StatementError::Misplaced(epoch));
         }
         for subject in [Subject::Manifest, Subject::Outcome] {
-            let (verified, instance) = (verified.get_instance(subject), Instance { epoch, subject });
+            let (verified, instance) =
+                (verified.get_instance(subject), Instance { epoch, subject });
             self.get_instance(subject).verify_signatures(verified, sender, instance, consortium)?;
         }
         self.approval.iter().try_for_each(|approval| approval.verify_signature(consortium))?;
-        let mut new_votes = self.list_votes().filter(|vote| !verified.list_votes().any(|it| it == *vote));
+        let mut new_votes =
+            self.list_votes().filter(|vote| !verified.list_votes().any(|it| it == *vote));
         Ok(new_votes.try_for_each(|vote| vote.verify_signature(consortium))?)
     }
 

@@ -111,7 +111,10 @@ impl Planner<'_> {
             let statements = self.store.get_instance(Instance { epoch, subject }, self.consortium);
             let others = self.list_other_groups(epoch).into_iter();
             let missing = Vec::from_iter(others.filter(|&group| statements[group].input.is_none()));
-            missing.first().copied().filter(|_| statements.get_groups().len() - missing.len() < quorum)
+            missing
+                .first()
+                .copied()
+                .filter(|_| statements.get_groups().len() - missing.len() < quorum)
         };
         if open.is_outcome_decided() {
             Stage::Signatures

@@ -59,7 +59,10 @@ pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
         }
         StoredRecord::Announce { epoch, member } => Record::Announce { epoch, member },
         StoredRecord::Seal { epoch } => Record::Legacy(LegacyRecord::Seal { epoch }),
-        StoredRecord::Manifest(manifest) => Record::Legacy(LegacyRecord::Manifest { manifest: manifest.into(), accepted_count: None }),
+        StoredRecord::Manifest(manifest) => Record::Legacy(LegacyRecord::Manifest {
+            manifest: manifest.into(),
+            accepted_count: None,
+        }),
         StoredRecord::Vote { epoch, vote } => Record::Vote { epoch, vote },
         StoredRecord::Finalize(entry) => Record::Legacy(LegacyRecord::Finalize(entry)),
         StoredRecord::Adopt(entry) => Record::Adopt(entry),

@@ -37,10 +37,19 @@ enum StoredRecord {
 /// A stored record that has no equivalent today.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LegacyRecord {
-    Accept { epoch: Epoch, member: Name, submission_id: Digest },
-    Seal { epoch: Epoch },
+    Accept {
+        epoch: Epoch,
+        member: Name,
+        submission_id: Digest,
+    },
+    Seal {
+        epoch: Epoch,
+    },
     /// With `accepted_count`, it also seals, but applies only if the group has that many submissions.
-    Manifest { manifest: Arc<Manifest>, accepted_count: Option<usize> },
+    Manifest {
+        manifest: Arc<Manifest>,
+        accepted_count: Option<usize>,
+    },
     Finalize(LegacyEntry),
     Abbreviated(AbbreviatedRecord),
 }
@@ -115,7 +124,10 @@ pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
         StoredRecord::AdvanceClock { unix_millis } => Record::AdvanceClock { unix_millis },
         StoredRecord::Abstain { epoch, member } => Record::Abstain { epoch, member },
         StoredRecord::SealWithManifest { manifest, accepted_count } => {
-            Record::Legacy(LegacyRecord::Manifest { manifest, accepted_count: Some(accepted_count) })
+            Record::Legacy(LegacyRecord::Manifest {
+                manifest,
+                accepted_count: Some(accepted_count),
+            })
         }
         StoredRecord::Abbreviated(record) => Record::Legacy(LegacyRecord::Abbreviated(record)),
     };

@@ -8,5 +8,7 @@ mod vote;
 pub use entry::{ChainHead, Entry, EntryApproval, EntryError, compute_entry_hash};
 pub use json::{EpochResult, InvalidShardName, ResultError};
 pub(crate) use outcome::BasicManifest;
-pub use outcome::{BodyHasher, Contribution, Contributors, Manifest, Outcome, Status, compute_body_hash};
+pub use outcome::{
+    BodyHasher, Contribution, Contributors, Manifest, Outcome, Status, compute_body_hash,
+};
 pub use vote::{AbortReason, Decision, Vote, find_failure_votes};
