@@ -11,6 +11,7 @@ use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Peer};
+use sodalis_protocol::acceptance::AcceptanceCertificate;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Record, Roster};
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Keyring, Name, Party};
@@ -101,6 +102,17 @@ impl NodeContext {
             return Err(CallError::from_unavailability("this node lags behind its group's log"));
         }
         Ok(())
+    }
+
+    /// Verifies `certificate` on a thread of its own, so that it neither delays this thread's timers nor
+    /// waits behind an evaluation.
+    pub async fn verify_certificate(
+        &self,
+        certificate: Arc<AcceptanceCertificate>,
+    ) -> Result<(), CallError> {
+        let consortium = self.get_consortium();
+        let verification = self.host.run_blocking(move || certificate.verify_signatures(&consortium));
+        verification.await.map_err(CallError::from_invalid_request)
     }
 
     /// Commits `record`, and returns a state that includes it.

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::StateMachine;
-use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, version1};
+use sodalis_protocol::epoch::{GroupState, MAX_NODE_COUNT, Record, version1, version2};
 use sodalis_protocol::restart::FenceRecord;
 use sodalis_protocol::rpc::DecodeError;
 
@@ -31,12 +31,13 @@ impl StateMachine for ReplicatedState {
         record.concerns_all_nodes()
     }
 
-    fn decode_version1_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
-        version1::decode_records(bytes)
+    fn decode_old_records(format: u32, bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
+        if format == 1 { version1::decode_records(bytes) } else { version2::decode_records(bytes) }
     }
 
-    fn decode_version1_state(bytes: &[u8]) -> Result<Self, DecodeError> {
-        version1::decode_state(bytes).map(Self)
+    fn decode_old_state(format: u32, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let decode_state = if format == 1 { version1::decode_state } else { version2::decode_state };
+        decode_state(bytes).map(Self)
     }
 }
 

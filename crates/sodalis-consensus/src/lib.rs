@@ -54,13 +54,13 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
         true
     }
 
-    /// Decodes a log entry of storage format 1, which is converted when it is first opened.
-    fn decode_version1_records(bytes: &[u8]) -> Result<Vec<Self::Record>, DecodeError> {
+    /// Decodes a log entry of an earlier storage `format`, which is converted when it is first opened.
+    fn decode_old_records(_format: u32, bytes: &[u8]) -> Result<Vec<Self::Record>, DecodeError> {
         decode_value(bytes)
     }
 
-    /// Decodes a snapshot of storage format 1.
-    fn decode_version1_state(bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// Decodes a snapshot of an earlier storage `format`.
+    fn decode_old_state(_format: u32, bytes: &[u8]) -> Result<Self, DecodeError> {
         decode_value(bytes)
     }
 }

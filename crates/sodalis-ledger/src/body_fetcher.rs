@@ -264,7 +264,8 @@ async fn request_body(
     verify_body(client, &peer.party, id, call.await?.1.pop().unwrap_or_default()).await
 }
 
-async fn verify_body(
+/// Returns `body` if it matches `id`. The hashing counts against the time budget of `sender`.
+pub async fn verify_body(
     client: &Client,
     sender: &Party,
     id: BodyId,

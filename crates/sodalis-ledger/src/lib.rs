@@ -23,6 +23,7 @@ mod survey;
 mod versions;
 
 pub use bodies::BodyId;
+pub use body_fetcher::verify_body;
 pub use compression::{compress_body, decompress_body};
 pub use download::{DownloadError, Omissions};
 pub use error::LedgerError;

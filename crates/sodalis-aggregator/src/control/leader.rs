@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
-    StatementSigner, StatementStore, Timeline, TimelineRecorder,
+    StatementSigner, StatementStore, Timeline, TimelineRecorder, ViewTimers,
 };
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
@@ -18,6 +18,7 @@ use super::progress::{compute_stall_timeout, detect_stalls};
 use super::restart::{LedgerRefill, plan_fence_end};
 use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
+use crate::result::BodyFetches;
 
 /// The resolution of deadlines. Everything else reacts to events.
 const TICK: Duration = Duration::from_millis(50);
@@ -75,7 +76,7 @@ async fn hand_over_if_unusable(context: &NodeContext) {
 }
 
 async fn propose_records(
-    context: &NodeContext,
+    context: &Arc<NodeContext>,
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
     refill: &LedgerRefill,
@@ -83,7 +84,7 @@ async fn propose_records(
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
     let elected_at = Instant::now();
-    let mut writer = StatementSigner::new(context.group);
+    let mut signer = StatementSigner::default();
     let mut states = context.replica.watch_state();
     let mut store_changes = store.subscribe();
     let mut last_error = None;
@@ -92,6 +93,8 @@ async fn propose_records(
     let mut observation_changes = context.probes.observation_changes.subscribe();
     let mut views = context.liveness.watch_view();
     let mut queue = EvaluationQueue::new();
+    let mut view_timers = ViewTimers::new();
+    let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
     loop {
         let state = states.borrow_and_update().clone();
@@ -102,24 +105,34 @@ async fn propose_records(
             .ok()
             .map(|unix_millis| (unix_millis, context.limit_millis(unix_millis)));
         let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
-        let written = writer.sign_state(&state, &consortium, &keyring).map(|mut own| {
-            let epoch = context.get_wall_epoch();
-            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring, epoch);
-            match fence.find_end_epoch() {
-                Some(end_epoch) => own.restart_epoch = end_epoch,
-                None => own.epochs.clear(),
+        let planner = Planner {
+            group: context.group,
+            consortium: &consortium,
+            state: &state,
+            store: &StatementStore::default(),
+            unix_millis: times.map_or(0, |(_, limited_millis)| limited_millis),
+            leadership_millis: elected_at.elapsed().as_millis() as u64,
+            queue: &EvaluationQueue::new(),
+            view_timers: &view_timers,
+            silent_groups,
+            min_outcome_epoch: refill.get_min_outcome_epoch(context),
+        };
+        store.send_if_modified(|store| {
+            let planner = Planner { store, ..planner };
+            match signer.sign_state(&planner, &(&keyring, &*consortium)) {
+                Ok(mut current) => {
+                    current.add_inherited_epochs(&planner, &keyring);
+                    if current != *statement_set.borrow() {
+                        store.insert_own_statement_set(context.group, &current);
+                        statement_set.send_replace(current);
+                    }
+                }
+                Err(error) if last_error.as_ref() == Some(&error) => {}
+                Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
             }
-            own
+            // The only receiver is this loop, which plans with the new statements next.
+            false
         });
-        match written {
-            Ok(current) if current == *statement_set.borrow() => {}
-            Ok(current) => {
-                statement_set.send_replace(current.clone());
-                store.send_modify(|store| store.insert_own_statement_set(context.group, &current));
-            }
-            Err(error) if last_error.as_ref() == Some(&error) => {}
-            Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
-        }
         let (mut records, conflicts) = (Vec::new(), std::mem::take(&mut *conflicts.lock()));
         // A version that the consortium has refused must not reach the roster, which never drops one.
         if let Some((unix_millis, limited_millis)) = times
@@ -148,28 +161,23 @@ async fn propose_records(
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
             records.extend(plan_fence_end(context, &state, limited_millis));
-            let planner = Planner {
-                group: context.group,
-                consortium: &consortium,
-                state: &state,
-                store: &store_changes.borrow_and_update(),
-                unix_millis: limited_millis,
-                leadership_millis: elected_at.elapsed().as_millis() as u64,
-                queue: &queue,
-                silent_groups,
-                min_outcome_epoch: refill.get_min_outcome_epoch(context),
-            };
-            let planned =
-                if context.is_restored() { planner.plan_rosters() } else { planner.plan_records() };
-            publish_adopted_entries(context, &planned);
-            records.extend(planned.into_iter().map(|record| state.abbreviate_record(record)));
+            let planner =
+                Planner { store: &store_changes.borrow_and_update(), queue: &queue, ..planner };
             if limited_millis > 0
                 && let Some(timeline) = recorder.observe_planner(&planner)
             {
                 tracing::debug!(epoch = %timeline.epoch, stages = ?timeline.stage_millis, "final");
                 last_timeline.send_replace(Some(timeline));
             }
-            queue = planner.update_queue();
+            if context.is_restored() {
+                records.extend(planner.plan_rosters());
+            } else {
+                let plan = planner.create_plan();
+                (queue, view_timers) = (planner.update_queue(), plan.view_timers);
+                body_fetches.update_tasks(context, &plan.missing_bodies);
+                publish_adopted_entries(context, &plan.records);
+                records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
+            }
         } else {
             store_changes.mark_unchanged();
         }

@@ -47,6 +47,7 @@ pub async fn send_statement_sets(
         loop {
             let is_settled = unconfirmed_count == 0
                 && set.epochs.is_empty()
+                && !context.compute_time_until_close().is_zero()
                 && list_recipients(context, &receipts).iter().eq(receipts.keys());
             let interval = if is_settled { IDLE_STATEMENT_INTERVAL } else { STATEMENT_INTERVAL };
             tokio::select! {
@@ -91,6 +92,7 @@ pub async fn receive_statement_set(
         party => return Err(CallError::Unauthorized(format!("{party} is not another group"))),
     };
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
+    receive_certificates(&context, &store, &set).await?;
     let mut received = Ok(());
     store.send_modify(|store| {
         received = store.receive_statement_set(sender, &set, &state, &consortium);
@@ -106,4 +108,23 @@ pub async fn receive_statement_set(
             &state,
         ),
     })
+}
+
+/// Keeps the acceptance certificates of `set` that are new to this node, up to the first invalid one.
+async fn receive_certificates(
+    context: &NodeContext,
+    store: &watch::Sender<StatementStore>,
+    set: &StatementSet,
+) -> Result<(), CallError> {
+    let state = context.replica.get_state();
+    let certificates = store.borrow().select_new_certificates(&set.certificates, &state);
+    for certificate in certificates {
+        context.verify_certificate(certificate.clone()).await?;
+        // The statements that follow wake the leader.
+        store.send_if_modified(|store| {
+            store.insert_certificate(certificate);
+            false
+        });
+    }
+    Ok(())
 }

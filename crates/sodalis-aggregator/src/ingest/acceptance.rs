@@ -13,10 +13,12 @@ use parking_lot::Mutex;
 use sodalis_net::timeouts::{
     CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, compute_check_interval,
 };
+use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement, Record, Roster};
 use sodalis_protocol::submission::{SubmissionHeader, Verdict};
 use sodalis_protocol::{Configuration, Digest};
 use tokio::sync::watch;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{CheckShards, Milestones};
@@ -31,7 +33,7 @@ const EARLY_CHECK_INTERVAL_FACTOR: u32 = 5;
 pub enum Phase {
     #[default]
     Receiving,
-    /// Every shard has arrived, and the `Accept` is committed. After the seal it accepts nothing.
+    /// Every shard has arrived, and the `Accept` is committed. After the manifest it accepts nothing.
     Committed,
     /// Every shard also has its durable copies.
     Durable,
@@ -79,22 +81,22 @@ impl AcceptanceTask {
         let (context, epoch) = (&self.context, self.header.epoch);
         self.milestones.wait_until(|state| state.are_shares_obsolete(epoch)).await;
         while context.is_before_seal_deadline(epoch) {
-            tokio::time::sleep(MAX_RETRY_DELAY).await;
+            sleep(MAX_RETRY_DELAY).await;
         }
     }
 
     async fn accept_submission(&self, mut timer: StageTimer) {
         let context = &self.context;
-        let SubmissionHeader { epoch, ref member, gap, .. } = *self.header;
+        let SubmissionHeader { epoch, ref member, .. } = *self.header;
         context.ticks.wait_for_tick(self.choose_check_interval()).await;
         let generation = self.check_evaluators(false).await;
         timer.finish_stage("check");
         let submission_id = self.submission_id;
-        let record = Record::Accept { epoch, member: member.clone(), submission_id, gap };
-        let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        // After the seal, a timely `Accept` makes the group wait for the member in the next epoch.
+        self.wait_for_close().await;
         let is_timely = context.is_before_seal_deadline(epoch);
-        while (is_timely || !context.replica.get_state().is_sealed(epoch))
+        let record = Record::Accept { epoch, member: member.clone(), submission_id, is_timely };
+        let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        while (is_timely || context.replica.get_state().is_accepting(epoch))
             && context.commit_record(record.clone()).await.is_err()
         {
             backoff.wait_before_retry().await;
@@ -103,7 +105,7 @@ impl AcceptanceTask {
         self.progress.phase.send_replace(Phase::Committed);
 
         let is_needed = |state: &GroupState| {
-            state.find_verdict(epoch, member, submission_id) == Some(Verdict::Accepted)
+            state.find_verdict(epoch, member, submission_id).is_none_or(|it| it == Verdict::Accepted)
                 && !state.are_shares_obsolete(epoch)
         };
         let replicate = async {
@@ -120,6 +122,19 @@ impl AcceptanceTask {
             biased;
             () = self.milestones.wait_until(|state| !is_needed(state)) => {}
             () = replicate => {}
+        }
+    }
+
+    /// A group signs nothing for an epoch before its close, which keeps the fence after a restart short.
+    /// A logical clock has no fence, and advances only after the uploads.
+    async fn wait_for_close(&self) {
+        let timing = self.context.get_consortium().get_configuration(self.header.epoch).timing;
+        let close_millis = timing.get_close_millis(self.header.epoch);
+        while let now_millis = self.context.get_group_millis().unwrap_or(0)
+            && now_millis < close_millis
+            && timing.clock == ClockKind::System
+        {
+            sleep(Duration::from_millis(close_millis - now_millis).min(MAX_RETRY_DELAY)).await;
         }
     }
 

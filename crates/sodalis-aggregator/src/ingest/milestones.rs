@@ -11,7 +11,8 @@ use tokio::task::JoinSet;
 
 use crate::context::NodeContext;
 
-/// Signals a change of the group's roster, of its head, or of which epochs are sealed or abandoned.
+/// Signals a change of the group's roster, fence or head, a decided manifest or outcome, and the
+/// arrival of a final result's body.
 #[derive(Clone)]
 pub struct Milestones {
     context: Arc<NodeContext>,
@@ -28,9 +29,11 @@ impl Milestones {
     async fn signal_changes(self) {
         let summarize_state = |state: &GroupState| {
             let open_epochs = state.get_open_epochs().iter();
-            let stages = open_epochs.map(|(epoch, it)| (*epoch, it.is_sealed, it.is_abandoned()));
+            let stages = open_epochs
+                .map(|(epoch, it)| (*epoch, it.decided_manifest_hash, it.is_outcome_decided()));
             let generation = state.get_roster(self.context.group).generation;
-            (generation, state.get_head(), Vec::from_iter(stages))
+            let missing_body_count = state.get_final_epochs().values().filter(|it| it.lacks_body).count();
+            (generation, *state.get_fence(), state.get_head(), Vec::from_iter(stages), missing_body_count)
         };
         let mut known = None;
         loop {

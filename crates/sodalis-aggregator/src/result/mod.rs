@@ -2,8 +2,11 @@
 //!
 //! Evaluators report to the leader. It merges their findings into the result body, makes that
 //! durable on several nodes, and commits the vote. Meanwhile the body spreads to all other nodes.
+//! All triples compute the same findings, so the first report of each shard counts.
 
 mod broadcast;
+mod fetch;
+mod storage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,21 +16,21 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::ReplicaStatus;
-use sodalis_ledger::{StoreBody, compress_body, decompress_body};
-use sodalis_net::timeouts::{COPY_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, REPORT_TIMEOUT};
+use sodalis_ledger::{compress_body, decompress_body};
+use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, REPORT_TIMEOUT};
 use sodalis_net::{CallError, Router};
-use sodalis_protocol::epoch::{GroupState, LocalVote, Record, RosterNode};
+use sodalis_protocol::epoch::{GroupState, LocalVote, Record};
 use sodalis_protocol::ledger::{AbortReason, compute_body_hash};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Digest, Epoch};
 use sodalis_sketch::Findings;
-use tokio::time::timeout;
 
 use crate::context::{NodeContext, create_peer};
 use crate::evaluation::ShardId;
-use crate::replication::{count_durable_copies, write_copies};
 use crate::stages::StageMetrics;
-use broadcast::{broadcast_body, compute_transfer_time, receive_body};
+use broadcast::receive_body;
+pub use fetch::{BodyFetches, GetVotedBody};
+use storage::store_body;
 
 /// Hands the leader a shard's encoded and compressed findings, which are the only attachment.
 ///
@@ -61,6 +64,7 @@ impl ResultCollector {
     ) -> Arc<Self> {
         let (context, stages) = (context.clone(), stages.clone());
         router.add_route_with_attachments(&context, receive_body);
+        router.add_route_with_attachments(&context, fetch::serve_voted_body);
         let collector = Arc::new(Self { context, stages, findings: Mutex::default() });
         router.add_route_with_attachments(&collector, |collector, _, request, attachments| {
             collector.serve_report(request, attachments).map_ok(|()| ((), Vec::new()))
@@ -163,54 +167,10 @@ impl ResultCollector {
             }
         };
         timer.finish_stage("merge");
-        // The other live nodes get the body too, so that they can serve it once the entry is final.
-        let others = self
-            .rank_body_holders()
-            .into_iter()
-            .skip(count_durable_copies(&context.get_own_roster()))
-            .filter(RosterNode::is_usable);
-        let addresses = others.rev().map(|node| node.address).collect();
-        let broadcast = broadcast_body(context.clone(), epoch, body.clone(), addresses);
-        self.retry_until_voted(epoch, || self.replicate_body(epoch, &body)).await;
-        tokio::spawn(broadcast);
+        self.retry_until_voted(epoch, || store_body(context, epoch, &body)).await;
         timer.finish_stage("store_body");
         self.commit_vote(epoch, LocalVote::Publish { body_hash }).await;
         timer.finish_stage("vote");
-    }
-
-    /// Returns this node, then the healthy nodes, then the slow and the dead ones.
-    fn rank_body_holders(&self) -> Vec<RosterNode> {
-        let mut nodes = self.context.get_own_roster().nodes.clone();
-        nodes.sort_by_key(|node| {
-            (node.name != self.context.name, !node.is_live(), node.slow_resource.is_some())
-        });
-        nodes
-    }
-
-    /// Returns once `body` has its durable copies.
-    async fn replicate_body(&self, epoch: Epoch, body: &Bytes) -> Result<(), CallError> {
-        let (context, nodes) = (&self.context, self.rank_body_holders());
-        let write_copy = async |node: RosterNode| {
-            if node.name == context.name {
-                let write = timeout(COPY_TIMEOUT, context.ledger.store_body(epoch, body.clone()));
-                let written = write.await.map_err(CallError::from_unavailability)?;
-                return written.map(drop).map_err(CallError::from_unavailability);
-            }
-            let (peer, request) = (create_peer(context.group, node.address), StoreBody { epoch });
-            let attachments = vec![body.clone()];
-            context
-                .client
-                .call_with_attachments(&peer, &request, attachments, COPY_TIMEOUT)
-                .await?;
-            Ok(())
-        };
-        write_copies(
-            nodes.iter().collect(),
-            count_durable_copies(&context.get_own_roster()),
-            compute_transfer_time(body),
-            &write_copy,
-        )
-        .await
     }
 }
 

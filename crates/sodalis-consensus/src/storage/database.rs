@@ -20,7 +20,7 @@ const CACHE_BYTES: usize = 8 << 20;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 /// The version of the records and the snapshot. A database without `FORMAT_KEY` has format 1.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const FORMAT_KEY: &str = "format";
 const VOTE_KEY: &str = "vote";
 const PURGED_KEY: &str = "last_purged_log_id";
@@ -104,10 +104,11 @@ impl Database {
 /// Converts the log and the snapshot within `transaction`, so a crash leaves one format whole.
 fn upgrade_format<S: StateMachine>(transaction: &WriteTransaction) -> Result<(), redb::Error> {
     let mut metadata = transaction.open_table(METADATA)?;
-    match read_metadata(&metadata, FORMAT_KEY)? {
-        None => {}
-        Some(FORMAT) => return Ok(()),
-        Some(format) => {
+    let format = read_metadata(&metadata, FORMAT_KEY)?.unwrap_or(1);
+    match format {
+        1..FORMAT => {}
+        FORMAT => return Ok(()),
+        _ => {
             let message = format!("its format is {format}, but this release reads 1 to {FORMAT}");
             return Err(io::Error::other(message).into());
         }
@@ -116,13 +117,13 @@ fn upgrade_format<S: StateMachine>(transaction: &WriteTransaction) -> Result<(),
     let rows = entries.iter()?.map(|row| decode_row(row?.1.value()));
     for mut entry in rows.collect::<Result<Vec<Entry>, _>>()? {
         if let EntryPayload::Normal(encoded) = &mut entry.payload {
-            let records = S::decode_version1_records(&encoded.0).map_err(convert_decode_error)?;
+            let records = S::decode_old_records(format, &encoded.0).map_err(convert_decode_error)?;
             encoded.0 = encode_value(&records).into();
             entries.insert(entry.log_id.index, encode_value(&entry).as_slice())?;
         }
     }
     if let Some(mut snapshot) = read_metadata::<Snapshot>(&metadata, SNAPSHOT_KEY)? {
-        let state = S::decode_version1_state(&snapshot.state).map_err(convert_decode_error)?;
+        let state = S::decode_old_state(format, &snapshot.state).map_err(convert_decode_error)?;
         snapshot.state = encode_value(&state).into();
         metadata.insert(SNAPSHOT_KEY, encode_value(&snapshot).as_slice())?;
     }
