@@ -111,7 +111,8 @@ impl NodeContext {
         certificate: Arc<AcceptanceCertificate>,
     ) -> Result<(), CallError> {
         let consortium = self.get_consortium();
-        let verification = self.host.run_blocking(move || certificate.verify_signatures(&consortium));
+        let verification =
+            self.host.run_blocking(move || certificate.verify_signatures(&consortium));
         verification.await.map_err(CallError::from_invalid_request)
     }
 

@@ -36,7 +36,8 @@ impl StateMachine for ReplicatedState {
     }
 
     fn decode_old_state(format: u32, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let decode_state = if format == 1 { version1::decode_state } else { version2::decode_state };
+        let decode_state =
+            if format == 1 { version1::decode_state } else { version2::decode_state };
         decode_state(bytes).map(Self)
     }
 }

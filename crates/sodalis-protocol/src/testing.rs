@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use sodalis_sketch::LayoutParameters;
 
+use crate::acceptance::{Acceptance, AcceptanceCertificate};
+use crate::agreement::{AgreementRecord, Certificate, Instance, Subject, Value};
 use crate::config::{GroupConfiguration, LayoutKey, MemberConfiguration, SignedConfiguration};
-use crate::epoch::{Roster, RosterNode};
+use crate::epoch::{GroupState, Record, Roster, RosterNode};
 use crate::ledger::{
-    AbortReason, ChainHead, Decision, Entry, EntryApproval, Manifest, Outcome, Vote,
+    AbortReason, ChainHead, Contribution, Decision, Entry, EntryApproval, Manifest, Outcome, Vote,
     compute_entry_hash,
 };
 use crate::{
@@ -98,6 +100,22 @@ impl TestConsortium {
         })
     }
 
+    pub fn create_certificate(
+        &self,
+        epoch: Epoch,
+        (member, submission_id, gap): Contribution<'_>,
+    ) -> Arc<AcceptanceCertificate> {
+        let acceptances = PerGroup::from_fn(self.consortium.get_groups(), |group| {
+            let acceptance =
+                Acceptance { epoch, group, member: member.clone(), submission_id, gap };
+            let keyring = Self::get_keyring(&Party::Group(group));
+            keyring.sign_statement(acceptance, &self.consortium).expect("the key is configured")
+        });
+        let certificate =
+            AcceptanceCertificate::from_acceptances(acceptances.iter_values(), &self.consortium);
+        Arc::new(certificate.expect("all groups are a quorum"))
+    }
+
     /// Returns a valid entry that follows `head`.
     pub fn create_entry(&self, head: ChainHead, outcome: Outcome) -> Entry {
         let ChainHead { next_epoch: epoch, hash: previous_hash } = head;
@@ -119,6 +137,18 @@ impl TestConsortium {
         }
         Entry { epoch, previous_hash, outcome, hash, signatures, votes }
     }
+}
+
+/// Makes `manifest` the decided and admitted one in `state`. Its certificate has no signatures.
+pub fn decide_manifest(state: &mut GroupState, manifest: Arc<Manifest>) {
+    let (epoch, value) = (manifest.epoch, Value::Manifest(manifest.compute_hash()));
+    let record = AgreementRecord::Decide(Certificate { view: 0, value, signatures: [].into() });
+    state.apply_record(Record::AddManifest(manifest));
+    state.apply_record(Record::Agree {
+        instance: Instance { epoch, subject: Subject::Manifest },
+        record,
+    });
+    state.apply_record(Record::Admit { epoch });
 }
 
 /// Returns a roster of nodes `n0`, `n1` and so on, of which the first three are voters.

@@ -105,7 +105,9 @@ impl AcceptanceTask {
         self.progress.phase.send_replace(Phase::Committed);
 
         let is_needed = |state: &GroupState| {
-            state.find_verdict(epoch, member, submission_id).is_none_or(|it| it == Verdict::Accepted)
+            state
+                .find_verdict(epoch, member, submission_id)
+                .is_none_or(|it| it == Verdict::Accepted)
                 && !state.are_shares_obsolete(epoch)
         };
         let replicate = async {

@@ -32,8 +32,15 @@ impl Milestones {
             let stages = open_epochs
                 .map(|(epoch, it)| (*epoch, it.decided_manifest_hash, it.is_outcome_decided()));
             let generation = state.get_roster(self.context.group).generation;
-            let missing_body_count = state.get_final_epochs().values().filter(|it| it.lacks_body).count();
-            (generation, *state.get_fence(), state.get_head(), Vec::from_iter(stages), missing_body_count)
+            let missing_body_count =
+                state.get_final_epochs().values().filter(|it| it.lacks_body).count();
+            (
+                generation,
+                *state.get_fence(),
+                state.get_head(),
+                Vec::from_iter(stages),
+                missing_body_count,
+            )
         };
         let mut known = None;
         loop {

@@ -117,7 +117,8 @@ fn upgrade_format<S: StateMachine>(transaction: &WriteTransaction) -> Result<(),
     let rows = entries.iter()?.map(|row| decode_row(row?.1.value()));
     for mut entry in rows.collect::<Result<Vec<Entry>, _>>()? {
         if let EntryPayload::Normal(encoded) = &mut entry.payload {
-            let records = S::decode_old_records(format, &encoded.0).map_err(convert_decode_error)?;
+            let records =
+                S::decode_old_records(format, &encoded.0).map_err(convert_decode_error)?;
             encoded.0 = encode_value(&records).into();
             entries.insert(entry.log_id.index, encode_value(&entry).as_slice())?;
         }

@@ -2,23 +2,33 @@
 
 use std::sync::Arc;
 
+use sodalis_protocol::agreement::Value;
 use sodalis_protocol::epoch::{
     EPOCH_WINDOW, LocalVote, Record, Roster, RosterNode, Stage, StatementError, StatementStore,
-    TimelineRecorder, UnsignedEntry,
+    TimelineRecorder,
 };
-use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Status, Vote};
+use sodalis_protocol::ledger::{AbortReason, Status};
 use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::submission::Verdict;
-use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey, Triple};
+use sodalis_protocol::testing::{TestConsortium, decide_manifest};
+use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey};
 
-use crate::group::{FIRST, Group, ID, SECOND, exchange_statement_sets};
+use crate::group::{
+    FIRST, Group, ID, SECOND, create_groups, exchange_statement_sets, exchange_until,
+    finish_first_epoch, has_first_approval, has_first_manifest, has_first_vote,
+};
 
 #[test]
-fn verdicts_are_permanent() {
-    let mut group = Group::with_first_seal(0..1);
+fn verdicts_follow_from_the_decided_manifest_and_are_permanent() {
+    let mut groups = create_groups::<3>();
     let [punctual, late] = [0, 1].map(TestConsortium::get_member_name);
-    group.accept_members(FIRST, 1..2);
+    groups[1].certify_members(FIRST, 0..1);
+    groups.iter_mut().for_each(|group| group.seal_epoch(FIRST));
+    assert!(groups.iter().all(|group| group.state.find_verdict(FIRST, &punctual, ID).is_none()));
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    exchange_until(&mut groups, close_millis, has_first_manifest);
+    let group = &mut groups[0];
+    group.certify_members(FIRST, 1..2);
     assert_eq!(group.state.find_verdict(FIRST, &punctual, ID), Some(Verdict::Accepted));
     assert_eq!(
         group.state.find_verdict(FIRST, &punctual, Digest([2; 32])),
@@ -37,10 +47,22 @@ fn statement_set_with_another_groups_or_an_altered_statement_is_rejected() {
         Err(StatementError::Misplaced(FIRST))
     );
     let statements = Arc::make_mut(statement_set.epochs.get_mut(&FIRST).unwrap());
-    statements.seal.as_mut().unwrap().statement.accepted.pop_first();
+    let mut seal = statements.manifests.first_entry().unwrap();
+    Arc::make_mut(seal.get_mut()).contributors.pop_first();
+    let error = receiver.receive_statement_set(GroupId::A, &statement_set);
+    assert_eq!(error, Err(StatementError::Misplaced(FIRST)));
+    let statements = Arc::make_mut(statement_set.epochs.get_mut(&FIRST).unwrap());
+    let (_, seal) = statements.manifests.pop_first().unwrap();
+    statements.manifest.input.as_mut().unwrap().statement.phase.0 =
+        Value::Manifest(seal.compute_hash());
+    statements.manifests.insert(seal.compute_hash(), seal);
     let error = receiver.receive_statement_set(GroupId::A, &statement_set).unwrap_err();
     assert!(matches!(error, StatementError::Signature(_)), "{error}");
-    assert_eq!(receiver.store, StatementStore::default());
+    let mut expected = StatementStore::default();
+    for sender in [GroupId::A, GroupId::C] {
+        expected.insert_fence_report(sender, statement_set.fence_end_epoch, &receiver.state);
+    }
+    assert_eq!(receiver.store, expected);
 }
 
 #[test]
@@ -61,9 +83,9 @@ fn two_groups_fail_a_long_outage_in_few_rounds() {
 
 /// Returns three groups that have accepted every member for the first `epoch_count` epochs.
 fn create_accepting_groups(epoch_count: u64) -> [Group; 3] {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
+    let mut groups = create_groups::<3>();
     for group in &mut groups {
-        (0..epoch_count).for_each(|index| group.accept_members(FIRST + index, 0..20));
+        (0..epoch_count).for_each(|index| group.certify_members(FIRST + index, 0..20));
     }
     groups
 }
@@ -75,7 +97,7 @@ fn list_failure_reasons(group: &Group) -> Vec<Option<AbortReason>> {
 /// Runs the groups until `offset_millis` after the first close, and returns the evaluated epochs.
 fn list_evaluated_indexes(groups: &mut [Group], offset_millis: u64) -> Vec<u64> {
     let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_statement_sets(groups, 8, close_millis + offset_millis);
+    exchange_statement_sets(groups, 12, close_millis + offset_millis);
     let open_epochs = groups[0].state.get_open_epochs().iter();
     let evaluated = open_epochs.filter(|(_, open)| open.manifest.is_some());
     evaluated.map(|(epoch, _)| epoch.0 - FIRST.0).collect()
@@ -137,21 +159,16 @@ fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
 
 #[test]
 fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
+    let mut groups = create_groups::<3>();
     let group = &mut groups[0];
     let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
     let node =
         RosterNode { name, address, is_voter: true, live_since: Some(FIRST), slow_resource: None };
     let roster = Roster::default().create_successor(vec![node], 1, 0);
     let manifest = TestConsortium::new(20).create_manifest(SECOND);
-    for record in [
-        Record::SetRoster { group: GroupId::A, roster },
-        Record::Seal { epoch: SECOND },
-        Record::Manifest(manifest),
-        Record::Vote { epoch: SECOND, vote: LocalVote::Withhold },
-    ] {
-        group.state.apply_record(record);
-    }
+    group.state.apply_record(Record::SetRoster { group: GroupId::A, roster });
+    decide_manifest(&mut group.state, manifest);
+    group.state.apply_record(Record::Vote { epoch: SECOND, vote: LocalVote::Withhold });
     let version = group.consortium.get_latest().create_successor(SECOND);
     let consortium = Arc::make_mut(&mut group.consortium);
     consortium.append_version(TestConsortium::sign_configuration(version)).unwrap();
@@ -170,7 +187,7 @@ fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
 
     // Group b aborts the epoch.
     groups[1].consortium = groups[0].consortium.clone();
-    exchange_statement_sets(&mut groups[..2], 8, unix_millis);
+    exchange_statement_sets(&mut groups[..2], 30, unix_millis);
     assert_eq!(groups[0].state.get_roster(GroupId::A).get_configuration_version(), 2);
 }
 
@@ -188,89 +205,54 @@ fn replace_group_c(groups: &mut [Group; 3]) {
     groups.iter_mut().for_each(|group| group.consortium = Arc::new(consortium.clone()));
 }
 
-/// Loses group c after all three voted to commit the first epoch, and returns that epoch's status
-/// after the handover. The vote of c reaches the other groups only if `is_vote_delivered`.
-fn hand_over_open_epoch(is_vote_delivered: bool) -> Status {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
-    let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-    exchange_statement_sets(&mut groups, 3, unix_millis);
-    exchange_statement_sets(&mut groups[..2 + usize::from(is_vote_delivered)], 1, unix_millis);
-    exchange_statement_sets(&mut groups[..2], 5, unix_millis);
-    assert_eq!(groups[0].state.get_head().next_epoch, FIRST, "two groups wait for the third");
-
-    replace_group_c(&mut groups);
-    let consortium = groups[0].consortium.clone();
-    exchange_statement_sets(&mut groups, 6, unix_millis);
-
-    assert!(groups.iter().all(|group| group.state.get_head() == groups[0].state.get_head()));
-    let entry = &groups[2].state.get_final_epochs()[&FIRST].entry;
-    consortium.get_genesis().advance_to_entry(entry, &consortium).unwrap();
-    entry.outcome.get_status()
-}
-
 #[test]
-fn handover_keeps_the_entry_that_both_groups_signed_and_otherwise_fails_the_epoch() {
-    assert_eq!(hand_over_open_epoch(true), Status::Withheld);
-    assert_eq!(hand_over_open_epoch(false), Status::Failed);
+fn successor_completes_the_result_that_both_survivors_voted_for() {
+    for round_count in 0..3 {
+        let mut groups = create_groups::<3>();
+        let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
+        exchange_until(&mut groups, unix_millis, has_first_vote);
+        exchange_statement_sets(&mut groups, round_count, unix_millis);
+        exchange_statement_sets(&mut groups[..2], 40, unix_millis);
+        assert_eq!(groups[0].state.get_head().next_epoch, FIRST, "two groups wait for the third");
+
+        replace_group_c(&mut groups);
+        let entry = finish_first_epoch(&mut groups, unix_millis);
+        assert_eq!(entry.outcome.get_status(), Status::Withheld, "round_count={round_count}");
+    }
 }
 
 /// Members that have not installed a pending handover cannot verify the successor's signature.
 #[test]
-fn successor_votes_before_its_start_only_if_the_ledger_waits_for_it() {
-    for (round_count, is_awaited) in [(2, false), (3, true)] {
-        let mut groups = Triple::ABC.get_groups().map(Group::new);
-        let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-        exchange_statement_sets(&mut groups, round_count, unix_millis);
-        replace_group_c(&mut groups);
-        for sender in [GroupId::A, GroupId::B] {
-            let statement_set = groups[sender.get_index()].sign_state();
-            assert_eq!(statement_set.epochs[&FIRST].vote.is_some(), is_awaited);
-            groups[2].receive_statement_set(sender, &statement_set).unwrap();
-        }
-        let has_voted = |epoch| groups[2].sign_state_at(epoch).epochs.contains_key(&FIRST);
-        assert_eq!(has_voted(FIRST + 4), is_awaited);
-        assert!(has_voted(FIRST + 5));
-    }
-}
-
-/// Group a signs the result of the first epoch, and group b a failure that an abort vote of
-/// `aborting_group` justifies. Returns whether the successor of group c countersigns the failure.
-fn hand_over_disputed_epoch(aborting_group: GroupId, is_signed_by_successor: bool) -> bool {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
-    let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-    exchange_statement_sets(&mut groups, 3, unix_millis);
-    let unsigned_state = groups[1].state.clone();
-    exchange_statement_sets(&mut groups, 1, unix_millis);
-    let original_keyring = groups[aborting_group.get_index()].keyring.clone();
+fn successor_signs_nothing_for_an_epoch_that_the_survivors_can_fail() {
+    let mut groups = create_accepting_groups(1);
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    exchange_until(&mut groups, close_millis, has_first_manifest);
+    groups[0]
+        .state
+        .apply_record(Record::Vote { epoch: FIRST, vote: LocalVote::Publish { body_hash: ID } });
     replace_group_c(&mut groups);
-
-    let keyring = if is_signed_by_successor { &groups[2].keyring } else { &original_keyring };
-    let decision = Decision::Abort(AbortReason::Timeout);
-    let vote = Vote { epoch: FIRST, group: aborting_group, decision };
-    let votes = vec![keyring.sign_statement(vote, &groups[1].consortium).unwrap()];
-    let previous_hash = unsigned_state.get_head().hash;
-    let unsigned_entry =
-        UnsignedEntry { epoch: FIRST, previous_hash, outcome: Outcome::Failed, votes };
-    groups[1].state = unsigned_state;
-    groups[1].state.apply_record(Record::Finalize(unsigned_entry.clone()));
-
-    for sender in [GroupId::A, GroupId::B] {
-        let statement_set = groups[sender.get_index()].sign_state();
-        groups[2].receive_statement_set(sender, &statement_set).unwrap();
-    }
-    let statements = groups[2].sign_state().epochs[&FIRST].clone();
-    assert_eq!(statements.vote, None, "an abort vote would justify a failure");
-    statements
-        .approval
-        .as_ref()
-        .is_some_and(|approval| approval.entry_hash == unsigned_entry.compute_hash())
+    exchange_until(&mut groups, close_millis + 20_000, |group| {
+        assert!(group.id != GroupId::C || group.sign_state().epochs.is_empty());
+        group.state.get_head().next_epoch > FIRST
+    });
+    assert_eq!(list_failure_reasons(&groups[2]), [Some(AbortReason::Timeout)]);
 }
 
+/// The faulty group b can assemble the result's entry, and now runs as if it had aborted.
 #[test]
-fn successor_fails_a_signed_result_only_if_its_predecessor_equivocated() {
-    assert!(hand_over_disputed_epoch(GroupId::C, false));
-    assert!(!hand_over_disputed_epoch(GroupId::B, false));
-    assert!(!hand_over_disputed_epoch(GroupId::C, true));
+fn successor_and_a_faulty_survivor_cannot_fail_a_signed_result() {
+    let mut groups = create_groups::<3>();
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    exchange_until(&mut groups, close_millis + 5_000, has_first_approval);
+    let mut aborting_groups = [GroupId::B, GroupId::C].map(Group::new);
+    replace_group_c(&mut groups);
+    let honest_set = groups[0].sign_state();
+    groups[2].receive_statement_set(GroupId::A, &honest_set).unwrap();
+    while !has_first_approval(&aborting_groups[0]) {
+        exchange_statement_sets(&mut aborting_groups, 1, close_millis + 20_000);
+        groups[2].receive_statement_set(GroupId::B, &aborting_groups[0].sign_state()).unwrap();
+        assert_eq!(groups[2].sign_state().epochs[&FIRST], Arc::default());
+    }
 }
 
 #[test]
@@ -288,26 +270,29 @@ fn timeline_names_the_group_that_an_epoch_waited_for() {
 }
 
 #[test]
-fn log_does_not_repeat_the_contributors() {
-    let mut groups = create_accepting_groups(1);
-    let (unix_millis, mut byte_count) = (groups[0].consortium.get_close_millis(FIRST), 0);
-    while groups[0].state.get_head().next_epoch == FIRST {
-        byte_count += exchange_statement_sets(&mut groups, 1, unix_millis);
-        let vote = Record::Vote { epoch: FIRST, vote: LocalVote::Publish { body_hash: ID } };
-        groups.iter_mut().for_each(|group| group.state.apply_record(vote.clone()));
-    }
-    let entry = &groups[0].state.get_final_epochs()[&FIRST].entry;
-    entry.verify_signatures(&groups[0].consortium).unwrap();
-    assert!(byte_count / groups.len() < encode_value(&entry.outcome).len(), "{byte_count} bytes");
+fn log_of_a_normal_epoch_does_not_grow_with_the_contributors() {
+    let count_log_bytes = |member_count| {
+        let mut groups = create_groups::<4>();
+        groups.iter_mut().for_each(|group| group.certify_members(FIRST, 0..member_count));
+        let (unix_millis, mut byte_count) =
+            (groups[0].consortium.get_close_millis(FIRST) + 3_000, 0);
+        while groups[0].state.get_head().next_epoch == FIRST {
+            byte_count += exchange_statement_sets(&mut groups, 1, unix_millis);
+            let vote = Record::Vote { epoch: FIRST, vote: LocalVote::Publish { body_hash: ID } };
+            groups.iter_mut().for_each(|group| group.state.apply_record(vote.clone()));
+        }
+        let entry = finish_first_epoch(&mut groups, unix_millis);
+        assert_eq!(entry.outcome.get_manifest().unwrap().contributors.len(), member_count);
+        byte_count
+    };
+    assert_eq!(count_log_bytes(5), count_log_bytes(20));
 }
 
-/// An abort vote under the original key is the evidence on which a successor signs a failure, so
-/// one faulty group could use it to fail an epoch whose result is valid.
 #[test]
 fn replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed() {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
+    let mut groups = create_groups::<3>();
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-    exchange_statement_sets(&mut groups, 4, unix_millis);
+    exchange_until(&mut groups, unix_millis, has_first_approval);
     let mut predecessor = std::mem::replace(&mut groups[2], Group::new(GroupId::C));
     let expected = predecessor.sign_state();
     assert!(expected.epochs[&FIRST].approval.is_some());

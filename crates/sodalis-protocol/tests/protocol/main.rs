@@ -1,5 +1,6 @@
 //! Tests of the public interface.
 
+mod agreement;
 mod configuration;
 mod epoch_rules;
 mod group;

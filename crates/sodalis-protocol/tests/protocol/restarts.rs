@@ -1,10 +1,15 @@
 //! Groups whose voters start together, possibly from old disks.
 
+use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::{Record, Roster, RosterNode};
-use sodalis_protocol::ledger::Status;
-use sodalis_protocol::{GroupId, Triple};
+use sodalis_protocol::ledger::{AbortReason, Status};
+use sodalis_protocol::restart::FenceRecord;
+use sodalis_protocol::testing::TestConsortium;
 
-use crate::group::{FIRST, Group, exchange_statement_sets};
+use crate::group::{
+    FIRST, Group, ID, create_groups, exchange_statement_sets, exchange_until, finish_first_epoch,
+    has_first_approval, has_first_manifest, has_first_vote,
+};
 
 #[test]
 fn renewed_roster_replaces_the_one_that_a_group_has_lost() {
@@ -44,30 +49,26 @@ fn conflict_that_a_faulty_group_reports_changes_no_configuration_version() {
 }
 
 #[test]
-fn group_with_old_disks_signs_again_what_it_chained_to_the_failure_of_a_result() {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
+fn groups_with_old_disks_sign_again_what_they_chained_to_the_failure_of_a_result() {
+    let mut groups = create_groups::<3>();
     let consortium = groups[0].consortium.clone();
-    exchange_statement_sets(&mut groups, 6, consortium.get_close_millis(FIRST) + 5_000);
-    let result = groups[1].state.get_final_epochs()[&FIRST].entry.clone();
+    let result = finish_first_epoch(&mut groups, consortium.get_close_millis(FIRST) + 5_000);
 
-    // Three epochs are past `vote_deadline_ms`, and group a reaches no other group.
+    // Three epochs are past `vote_deadline_ms`, and groups a and b do not reach group c.
     let unix_millis = consortium.get_close_millis(FIRST + 4) + 5_000;
-    groups[0] = Group::new(GroupId::A);
-    exchange_statement_sets(&mut groups[..1], 2, unix_millis);
-    exchange_statement_sets(&mut groups[1..], 3, unix_millis);
-    // Statement sets carry only the last entry, so group a chains a result to its failures.
-    exchange_statement_sets(&mut groups, 6, unix_millis);
+    (groups[0], groups[1]) = (Group::new(GroupId::A), Group::new(GroupId::B));
+    exchange_until(&mut groups[..2], unix_millis, has_first_approval);
     let statements = groups[0].sign_state().epochs;
-    assert_eq!(statements.values().filter(|it| it.approval.is_some()).count(), 4);
+    assert_eq!(statements.values().filter(|it| it.approval.is_some()).count(), 3);
 
-    for final_epoch in groups[1].state.get_final_epochs().clone().into_values() {
-        groups[0].state.apply_record(Record::Adopt(final_epoch.entry.clone()));
-    }
+    groups.iter_mut().for_each(|group| group.state.apply_record(Record::Adopt(result.clone())));
     for (epoch, current) in groups[0].sign_state().epochs {
-        assert_eq!(current.seal, statements[&epoch].seal);
-        assert_eq!(current.vote, statements[&epoch].vote);
+        assert_eq!(current.manifest, statements[&epoch].manifest);
+        assert_eq!(current.outcome, statements[&epoch].outcome);
     }
-    exchange_statement_sets(&mut groups, 12, unix_millis);
+    exchange_until(&mut groups, unix_millis, |group| {
+        group.state.get_head().next_epoch == FIRST + 5
+    });
     for group in &groups {
         let entries = Vec::from_iter(group.state.get_final_epochs().values().map(|it| &it.entry));
         let statuses = Vec::from_iter(entries.iter().map(|entry| entry.outcome.get_status()));
@@ -77,16 +78,62 @@ fn group_with_old_disks_signs_again_what_it_chained_to_the_failure_of_a_result()
     }
 }
 
-/// A known issue: the result lacks the signature of group a, and the failure lacks a second one.
-#[test]
-#[should_panic(expected = "the ledger has stopped")]
-fn group_that_has_lost_its_vote_completes_the_result_that_the_others_have_signed() {
-    let mut groups = Triple::ABC.get_groups().map(Group::new);
-    let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_statement_sets(&mut groups, 4, close_millis + 5_000);
-    assert!(groups[1..].iter().all(|group| group.sign_state().epochs[&FIRST].approval.is_some()));
+/// Replaces the group's log with an empty one, just after the first close.
+fn restart_with_empty_log(group: &mut Group) {
+    *group = Group::with_groups(group.id, group.consortium.get_groups());
+    group
+        .state
+        .apply_record(Record::Fence(FenceRecord::Begin { incarnation: 1, is_state_empty: true }));
+    let end = group
+        .state
+        .get_fence()
+        .plan_end(group.consortium.get_close_millis(FIRST), &group.consortium);
+    group.state.apply_record(Record::Fence(end.unwrap()));
+    let roster = Roster { generation: 1, ..Roster::default() };
+    group.state.apply_record(Record::SetRoster { group: group.id, roster });
+}
 
-    groups[0] = Group::new(GroupId::A);
-    exchange_statement_sets(&mut groups, 12, close_millis + 45_000);
-    assert!(groups[1].state.get_head().next_epoch > FIRST, "the ledger has stopped");
+#[test]
+fn group_that_has_lost_its_vote_completes_the_result_that_the_others_have_signed() {
+    for round_count in 0..3 {
+        let mut groups = create_groups::<3>();
+        let close_millis = groups[0].consortium.get_close_millis(FIRST);
+        exchange_until(&mut groups, close_millis + 5_000, has_first_vote);
+        exchange_statement_sets(&mut groups, round_count, close_millis + 5_000);
+
+        restart_with_empty_log(&mut groups[0]);
+        let entry = finish_first_epoch(&mut groups, close_millis + 45_000);
+        assert_eq!(entry.outcome.get_status(), Status::Withheld, "round_count={round_count}");
+    }
+}
+
+#[test]
+fn one_restart_fails_no_epoch_and_two_fail_it_at_once() {
+    for mut groups in [create_groups::<3>().into(), Vec::from(create_groups::<4>())] {
+        let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
+        groups.iter_mut().for_each(|group| group.certify_members(FIRST, 0..4));
+        restart_with_empty_log(&mut groups[0]);
+        let entry = finish_first_epoch(&mut groups, unix_millis);
+        assert_eq!(entry.outcome.get_manifest().unwrap().contributors.len(), 4);
+    }
+    for mut groups in [create_groups::<3>().into(), Vec::from(create_groups::<4>())] {
+        let unix_millis = groups[0].consortium.get_close_millis(FIRST);
+        groups[..2].iter_mut().for_each(restart_with_empty_log);
+        let entry = finish_first_epoch(&mut groups, unix_millis);
+        assert_eq!(entry.get_failure_reason(), Some(AbortReason::Timeout));
+    }
+}
+
+#[test]
+fn fenced_groups_sign_no_acceptance_but_finish_a_decided_manifest() {
+    let mut groups = create_groups::<4>();
+    let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
+    exchange_until(&mut groups, unix_millis, has_first_manifest);
+    groups[..3].iter_mut().for_each(restart_with_empty_log);
+    let member = TestConsortium::get_member_name(0);
+    let accept =
+        Record::Accept { epoch: FIRST, member: member.clone(), submission_id: ID, is_timely: true };
+    groups[0].state.apply_record(accept);
+    assert!(!groups[0].state.is_accepted(FIRST, &member, ID));
+    assert_eq!(finish_first_epoch(&mut groups, unix_millis).outcome.get_status(), Status::Withheld);
 }

@@ -1,0 +1,169 @@
+//! What must hold in every state of the model.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sodalis_protocol::agreement::{Instance, Subject, Value};
+use sodalis_protocol::epoch::{LocalVote, Planner, Record, StatementStore, ViewTimers};
+use sodalis_protocol::ledger::{Manifest, Outcome, compute_entry_hash};
+use sodalis_protocol::{Epoch, GroupSet};
+use stateright::Property;
+
+use super::Member;
+use super::group::HonestGroup;
+use super::model::{BODY_HASH, ProtocolModel, RELIABLE_MEMBER_COUNT, World};
+use super::transcript::Content;
+use crate::group::{FIRST, create_default_planner};
+
+pub const UNIQUE: &str = "an instance decides at most one value";
+pub const INCLUDES_HEALTHY: &str = "a healthy member contributes";
+
+pub fn list_properties() -> Vec<Property<ProtocolModel>> {
+    let always = Property::<ProtocolModel>::always;
+    vec![
+        always(UNIQUE, |model, world| {
+            model.list_instances().all(|instance| model.list_decisions(world, instance).len() <= 1)
+        }),
+        always("a group that keeps its log never contradicts itself", |_, world| {
+            world.restart_count > 0 || !world.transcript.has_contradiction()
+        }),
+        always("a group decides only what a quorum has committed", |model, world| {
+            model.list_instances().all(|instance| {
+                (list_known_decisions(world, instance).flatten())
+                    .all(|value| model.list_decisions(world, instance).contains(&value))
+            })
+        }),
+        always(INCLUDES_HEALTHY, |model, world| {
+            model.scenario.member != Member::Healthy
+                || model.list_manifests(world).all(has_last_member)
+        }),
+        always("a member in two honest seals contributes", |model, world| {
+            model.list_manifests(world).all(|decided| {
+                let instance = Instance { epoch: decided.epoch, subject: Subject::Manifest };
+                let mut seals = world.transcript.list_inputs(instance);
+                seals.retain(|&(_, seal)| has_last_member(model.get_manifest(decided.epoch, seal)));
+                has_last_member(decided)
+                    || GroupSet::from_iter(seals.iter().map(|it| it.0)).len() < 2
+            })
+        }),
+        always("every contribution has a certificate", |model, world| {
+            model.list_manifests(world).all(|decided| {
+                let certificates = model.list_member_certificates(decided.epoch);
+                (decided.list_contributions().skip(RELIABLE_MEMBER_COUNT)).all(|(_, id, gap)| {
+                    certificates.iter().any(|it| (it.submission_id, it.gap) == (id, gap))
+                })
+            })
+        }),
+        always("an honest group has computed a decided result", |model, world| {
+            (model.list_instances().flat_map(|instance| model.list_decisions(world, instance)))
+                .all(|value| value.get_body_hash().is_none_or(|hash| hash == BODY_HASH))
+        }),
+        always("one of four groups cannot fail an epoch", |model, world| {
+            model.scenario.has_timeouts
+                || model.scenario.groups == GroupSet::THREE
+                || (model.list_instances()).all(|instance| {
+                    !model.list_decisions(world, instance).contains(&Value::Failure)
+                })
+        }),
+        always(
+            "a group approves only the chain of decided outcomes",
+            ProtocolModel::are_approvals_chained,
+        ),
+        Property::sometimes(
+            "all groups decide, in the last view",
+            |model: &ProtocolModel, world| {
+                model.list_instances().all(|instance| {
+                    let certificates = model.list_certificates(world, instance, Content::Commit);
+                    list_known_decisions(world, instance)
+                        .all(|value| value.is_some_and(|it| it != Value::Failure))
+                        && certificates.iter().all(|(view, _)| *view == model.scenario.max_view)
+                })
+            },
+        ),
+    ]
+}
+
+fn has_last_member(manifest: &Manifest) -> bool {
+    manifest.contributors.len() > RELIABLE_MEMBER_COUNT
+}
+
+/// Returns each honest group's decision, unless its epoch is final there.
+fn list_known_decisions(world: &World, instance: Instance) -> impl Iterator<Item = Option<Value>> {
+    let states =
+        world.groups.values().filter_map(move |it| it.state.get_open_epochs().get(&instance.epoch));
+    states.map(move |open| open.get_agreement(instance.subject).get_decided_value())
+}
+
+impl ProtocolModel {
+    /// Returns the values for which anyone can assemble a `Commit` certificate.
+    fn list_decisions(&self, world: &World, instance: Instance) -> BTreeSet<Value> {
+        self.list_certificates(world, instance, Content::Commit)
+            .into_iter()
+            .map(|it| it.1)
+            .collect()
+    }
+
+    fn get_manifest(&self, epoch: Epoch, value: Value) -> &Manifest {
+        &self.manifests[&epoch][&value.get_manifest_hash().unwrap()]
+    }
+
+    fn list_manifests(&self, world: &World) -> impl Iterator<Item = &Manifest> {
+        self.list_epochs().flat_map(move |epoch| {
+            let values = self.list_decisions(world, Instance { epoch, subject: Subject::Manifest });
+            values.into_iter().map(move |value| self.get_manifest(epoch, value))
+        })
+    }
+
+    fn are_approvals_chained(&self, world: &World) -> bool {
+        let mut expected_hash = Some(self.consortium.get_genesis().hash);
+        self.list_epochs().all(|epoch| {
+            let instance = Instance { epoch, subject: Subject::Outcome };
+            let outcome = self.list_decisions(world, instance).pop_first().map(|value| {
+                value.get_body_hash().map_or(Outcome::Failed, |body_hash| Outcome::Published {
+                    manifest: self.get_manifest(epoch, value).clone().into(),
+                    body_hash,
+                })
+            });
+            expected_hash = (expected_hash.zip(outcome))
+                .map(|(previous_hash, outcome)| compute_entry_hash(epoch, previous_hash, &outcome));
+            world.transcript.list_statements(instance).all(|signed| match signed.content {
+                Content::Approval(hash) => Some(hash) == expected_hash,
+                _ => true,
+            })
+        })
+    }
+
+    /// Returns whether the honest groups make all epochs final if every statement set arrives from now
+    /// on, and the faulty group sends nothing more.
+    pub fn can_finish(&self, world: &World) -> bool {
+        const ROUND_MILLIS: u64 = 200;
+        let (mut groups, mut timers) = (world.groups.clone(), BTreeMap::<_, ViewTimers>::new());
+        let end_epoch = FIRST + self.scenario.epoch_count;
+        (0..200).any(|round| {
+            let senders = groups.clone();
+            for (&id, group) in &mut groups {
+                let mut store = StatementStore::default();
+                senders.values().for_each(|sender| sender.send_statements(group, &mut store));
+                let plan = Planner {
+                    unix_millis: self.get_close_millis() + 6_000 + round * ROUND_MILLIS,
+                    leadership_millis: 1_000 + round * ROUND_MILLIS,
+                    view_timers: timers.entry(id).or_default(),
+                    ..create_default_planner(id, &self.consortium, &group.state, &store)
+                }
+                .create_plan();
+                timers.insert(id, plan.view_timers);
+                let bodies = (plan.missing_bodies.into_keys())
+                    .map(|(epoch, body_hash)| Record::StoreBody { epoch, body_hash });
+                let vote = LocalVote::Publish { body_hash: BODY_HASH };
+                let votes = self.list_epochs().map(|epoch| Record::Vote { epoch, vote });
+                let entries =
+                    (senders.values().flat_map(|it| it.state.get_final_epochs().values()))
+                        .map(|it| Record::Adopt(it.entry.clone()));
+                let state = group.apply_records(
+                    plan.records.into_iter().chain(bodies).chain(votes).chain(entries),
+                );
+                *group = HonestGroup::sign_state(id, state, &store, &self.consortium);
+            }
+            groups.values().all(|group| group.state.get_head().next_epoch >= end_epoch)
+        })
+    }
+}
