@@ -138,6 +138,9 @@ impl Transport for Recorder {
                 leader: None,
                 head: Default::default(),
                 configuration_version: 1,
+                liveness: Default::default(),
+                silent_groups: Default::default(),
+                is_fenced: false,
                 epoch_to_announce: None,
             })
         } else if method == UploadShard::METHOD {

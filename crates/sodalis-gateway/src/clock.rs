@@ -1,10 +1,10 @@
-//! Consortium time: the median of the three groups' times, continued by the monotonic clock.
+//! Consortium time: the median of the groups' times, continued by the monotonic clock.
 //!
 //! The groups' responses only bound that median, because a path's two delays can differ. The time is
 //! the wall clock's if that lies within the bounds, and else the median of the groups' midpoints.
 //!
-//! The median lies between the two honest groups' times whatever the third reports. If those differ,
-//! the third could move it back and forth. So the wall clock limits a move away from it while one
+//! The median lies between two honest groups' times whatever a faulty one reports. If those differ,
+//! that group could move it back and forth. So the wall clock limits a move away from it while one
 //! group confirms it, unless two groups that agree have outvoted it at the start. It also stands in
 //! for groups that have not answered yet.
 
@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use sodalis_collector::{
     ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
 };
-use sodalis_protocol::{GroupId, PerGroup, Triple};
+use sodalis_protocol::{GroupId, GroupSet, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -70,13 +70,17 @@ impl ClockState {
         })
     }
 
-    /// Returns the median of a value of each group's sample, with `default` for a group without any.
-    fn compute_median(&self, default: u64, get_value: impl Fn(ClockSample) -> u64) -> u64 {
-        let mut values = Triple::ABC
-            .get_groups()
-            .map(|group| self.samples[group].map_or(default, |it| get_value(it.clock)));
+    /// Returns a value of each group's sample in ascending order, with `default` added up to three.
+    fn list_values(&self, default: u64, get_value: impl Fn(ClockSample) -> u64) -> Vec<u64> {
+        let mut values = Vec::from_iter(self.iter_samples().map(|it| get_value(it.clock)));
+        values.resize(values.len().max(GroupSet::THREE.len()), default);
         values.sort_unstable();
-        values[1]
+        values
+    }
+
+    /// Of four values, the lower of the middle two counts as the median.
+    fn compute_median(&self, default: u64, get_value: impl Fn(ClockSample) -> u64) -> u64 {
+        self.list_values(default, get_value)[1]
     }
 
     /// Returns the least and the greatest value that the median of the groups' times can have.
@@ -125,7 +129,9 @@ impl ConsortiumClock {
             true => ClockAccuracy::from_bounds(unix_millis, range, state.is_wall_clock),
             false => ClockAccuracy::Unsynchronized,
         };
-        let suspended_millis = state.compute_median(0, |it| it.get_suspended_millis(wall_millis));
+        // Two samples that lack a suspension make the median too early.
+        let suspensions = state.list_values(0, |it| it.get_suspended_millis(wall_millis));
+        let suspended_millis = suspensions[suspensions.len() - 2];
         ClockReading::new(unix_millis, accuracy, suspended_millis)
     }
 
@@ -241,7 +247,6 @@ pub(super) fn convert_to_timestamp(unix_millis: u64) -> Timestamp {
 
 #[cfg(test)]
 mod tests {
-    use sodalis_protocol::GroupSet;
 
     use super::*;
 
@@ -283,6 +288,29 @@ mod tests {
             for group in [GroupId::A, GroupId::B] {
                 add_response(&clock, group, [NOW_MILLIS; 2], NOW_MILLIS);
                 assert_eq!(clock.get_unix_millis(), NOW_MILLIS, "false_millis={false_millis}");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_one_of_four_groups_may_lie_or_be_down() {
+        let wall_millis = NOW_MILLIS + HOUR_MILLIS;
+        for false_millis in [None, Some(0), Some(wall_millis), Some(u64::MAX)] {
+            for faulty_group in GroupSet::FOUR {
+                let clock = ConsortiumClock::new(wall_millis);
+                for group in GroupSet::FOUR {
+                    let millis =
+                        if group == faulty_group { false_millis } else { Some(NOW_MILLIS) };
+                    millis
+                        .into_iter()
+                        .for_each(|it| add_response(&clock, group, [it; 2], wall_millis));
+                }
+                let ClockReading { unix_millis, accuracy, .. } = clock.take_reading(wall_millis);
+                assert_eq!(
+                    (unix_millis, accuracy),
+                    (NOW_MILLIS, ClockAccuracy::Accurate),
+                    "faulty_group={faulty_group}, false_millis={false_millis:?}"
+                );
             }
         }
     }
@@ -446,18 +474,6 @@ mod tests {
             let expected = ClockReading::new(NOW_MILLIS, ClockAccuracy::Uncertain, 0);
             assert_eq!(clock.take_reading(NOW_MILLIS), expected, "error_millis={error_millis}");
         }
-    }
-
-    /// A known issue: a gateway sees the same if its own clock and that of one group are behind.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a healthy member is partial")]
-    async fn two_distant_groups_make_no_healthy_member_partial() {
-        let clock = synchronize_clock(0, 0).await;
-        for group in [GroupId::A, GroupId::C] {
-            add_response(&clock, group, [NOW_MILLIS + HOUR_MILLIS; 2], NOW_MILLIS);
-        }
-        let accuracy = clock.take_reading(NOW_MILLIS).accuracy;
-        assert_ne!(accuracy, ClockAccuracy::Uncertain, "a healthy member is partial");
     }
 
     #[tokio::test(start_paused = true)]

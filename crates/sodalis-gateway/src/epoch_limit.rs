@@ -5,7 +5,8 @@
 //! the true one. The ledger or the monotonic clock must therefore confirm each close.
 
 use sodalis_protocol::config::{ClockKind, Timing};
-use sodalis_protocol::{Epoch, GroupId, PerGroup, Triple};
+use sodalis_protocol::liveness::find_second_highest;
+use sodalis_protocol::{Epoch, GroupId, GroupSet, PerGroup};
 use tokio::time::Instant;
 
 use super::Gateway;
@@ -41,9 +42,8 @@ impl EpochLimit {
 
     /// Returns the first epoch that neither `own_next_epoch` nor two groups show to be final.
     fn get_next_epoch(&self, own_next_epoch: Epoch) -> Epoch {
-        let mut epochs = Triple::ABC.get_groups().map(|group| self.statuses[group].map(|it| it.0));
-        epochs.sort_unstable();
-        epochs[1].unwrap_or_default().max(own_next_epoch)
+        let epochs = self.statuses.iter_values().flatten().map(|(next_epoch, _)| *next_epoch);
+        find_second_highest(epochs).unwrap_or_default().max(own_next_epoch)
     }
 
     /// Like the groups, it tolerates an error of up to the vote deadline.
@@ -60,11 +60,12 @@ impl EpochLimit {
         if now_millis.abs_diff(next_close_millis) <= timing.vote_deadline_ms {
             self.confirmed_sample = Some(Sample(now_millis, Instant::now()));
         }
-        // The wall clock may be as wrong as two groups', so the third can dispute it.
+        // The wall clock may be as wrong as two groups', so one group can dispute it unless three agree.
         let is_confirmed_at_start = || {
-            let samples = self.statuses.iter_by_group().filter_map(|(_, it)| Some((*it)?.1));
-            let mut times = samples.chain([self.start_sample]).map(Sample::get_millis);
-            times.all(|millis| millis >= min_millis)
+            let has_passed = |sample: &Sample| sample.get_millis() >= min_millis;
+            let samples = self.statuses.iter_values().flatten().map(|(_, sample)| *sample);
+            let min_count = samples.clone().count().min(GroupSet::THREE.len());
+            has_passed(&self.start_sample) && samples.filter(has_passed).count() >= min_count
         };
         next_close_millis >= min_millis
             || (self.confirmed_sample)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use sodalis_collector::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS};
 use sodalis_net::{CallError, Peer};
+use sodalis_protocol::liveness::{GroupReport, Turn, find_silent_groups};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
 use sodalis_protocol::{GroupId, Party};
 use sodalis_submitter::list_current_peers;
@@ -31,11 +32,20 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub struct GroupHealth {
     /// Whether one of the group's nodes answered in the last round of polls.
     pub is_reachable: bool,
+    /// Whether two other groups report that this one does not answer them.
+    pub is_silent: bool,
+    /// Whether the group evaluates only if one of the other three fails.
+    pub is_spare: bool,
+    pub is_in_maintenance: bool,
+    pub node_count: usize,
     pub live_node_count: usize,
     /// The newest configuration version that the group knows.
     pub configuration_version: u32,
     /// Why the last poll failed. It may quote a peer.
     pub error: Option<String>,
+    /// What the group last reported about itself and the others.
+    #[serde(skip)]
+    pub report: GroupReport,
 }
 
 impl Gateway {
@@ -78,6 +88,7 @@ impl Gateway {
             (node_index, failure_count) = (node_index.wrapping_add(1), failure_count + 1);
             let has_tried_all = failure_count >= candidates.len();
             self.record_failure(group, &error, has_tried_all);
+            self.apply_group_reports();
             // Decoding an invalid response may have been expensive, and a group could repeat it.
             let is_urgent = !has_tried_all && !matches!(error, CallError::Invalid(_));
             sleep(if is_urgent { MIN_RETRY_DELAY } else { poll_interval / 4 }).await;
@@ -145,14 +156,18 @@ impl Gateway {
             .collect();
         let health = GroupHealth {
             is_reachable: true,
+            is_in_maintenance: status.liveness.is_in_maintenance,
+            node_count: status.roster.nodes.len(),
             live_node_count: live_peers.len(),
             configuration_version: status.configuration_version,
-            error: None,
+            report: status.liveness,
+            ..GroupHealth::default()
         };
         if !std::mem::replace(&mut self.group_health.lock()[group], health).is_reachable {
             tracing::info!("{party} is reachable");
         }
         self.metrics.set_group_reachable(group, true);
+        self.apply_group_reports();
         self.uploader.set_roster(group, status.roster.clone().into());
         self.peers.send_if_modified(|peers| {
             let known_peers = peers.iter().filter(|peer| peer.party == party);
@@ -167,6 +182,19 @@ impl Gateway {
             self.client.call_rpc(peer, &Announce { epoch }, STATUS_TIMEOUT).await?;
         }
         Ok(())
+    }
+
+    /// Derives the silent groups and the spare from the reports of the reachable groups.
+    fn apply_group_reports(&self) {
+        let mut health = self.group_health.lock();
+        let groups = health.get_groups();
+        let reports = health.iter_values().filter(|it| it.is_reachable).map(|it| &it.report);
+        let silent_groups = find_silent_groups(reports.clone(), groups);
+        let spare = Turn::adopt_turns(reports.map(|report| report.turn)).get_spare(groups);
+        for group in groups {
+            health[group].is_silent = silent_groups.contains(&group);
+            health[group].is_spare = spare == Some(group);
+        }
     }
 
     fn record_failure(&self, group: GroupId, error: &CallError, has_tried_all: bool) {

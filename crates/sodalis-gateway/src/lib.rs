@@ -39,7 +39,7 @@ use prometheus_client::registry::Registry;
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{Client, Peer};
-use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup, Triple};
+use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup};
 use sodalis_sketch::CountBaselines;
 use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
@@ -168,7 +168,11 @@ impl Gateway {
 
     /// Submits what `source` reports and follows the ledger, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>, source: Arc<dyn ReportSource>) -> Infallible {
-        let polls = Triple::ABC.get_groups().map(|group| Box::pin(self.poll_group(group)));
+        let polls = self
+            .get_consortium()
+            .get_groups()
+            .into_iter()
+            .map(|group| Box::pin(self.poll_group(group)));
         tokio::select! {
             biased;
             never = self.clone().submit_epochs(source) => never,

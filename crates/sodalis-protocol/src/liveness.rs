@@ -64,6 +64,18 @@ impl Rpc for GroupReport {
 
 pub type GroupReports = BTreeMap<GroupId, GroupReport>;
 
+/// Returns those of `groups` that two of the groups' `reports` suspect.
+pub fn find_silent_groups<'a>(
+    reports: impl Iterator<Item = &'a GroupReport> + Clone,
+    groups: GroupSet,
+) -> GroupSet {
+    let is_silent = |group: &GroupId| {
+        let suspicions = reports.clone().filter(|report| report.suspected_groups.contains(group));
+        suspicions.count() >= Quorums::new(groups).one_honest
+    };
+    groups.into_iter().filter(is_silent).collect()
+}
+
 /// Returns the epochs that two groups report as delayed, each with the turn that applied to it.
 fn list_delays(reports: &GroupReports) -> impl Iterator<Item = (Epoch, Turn)> {
     let epochs = BTreeSet::from_iter(reports.values().flat_map(|report| report.delays.keys()));
@@ -139,17 +151,12 @@ impl LivenessView {
         // The delay of the last final epoch remains, so that every group can count it.
         self.own_report.delays.retain(|&epoch, _| epoch + 1 >= position.next_epoch);
         reports.insert(own_group, self.own_report.clone());
-        let quorums = Quorums::new(self.groups);
-        let is_silent = |group: &GroupId| {
-            let suspicions = reports.values().filter(|it| it.suspected_groups.contains(group));
-            suspicions.count() >= quorums.one_honest
-        };
-        self.silent_groups = self.groups.into_iter().filter(is_silent).collect();
+        self.silent_groups = find_silent_groups(reports.values(), self.groups);
         self.delayed_epochs = list_delays(&reports).map(|(epoch, _)| epoch).collect();
         self.own_report.turn = self.compute_own_turn(&reports, position);
         reports.insert(own_group, self.own_report.clone());
         // Among fewer reports, one faulty or restarted group could lower the turn.
-        if reports.len() >= quorums.certificate {
+        if reports.len() >= Quorums::new(self.groups).certificate {
             self.set_turn(Turn::adopt_turns(reports.values().map(|it| it.turn)), position);
         }
     }

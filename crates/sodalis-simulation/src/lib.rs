@@ -13,9 +13,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use rayon::prelude::*;
+use sodalis_protocol::GroupSet;
 
 use crate::cluster::configuration_change::{
     run_configuration_change, run_refused_version, run_version_faults,
+};
+use crate::cluster::group_faults::{
+    GROUP_LOSSES, GroupFault, run_group_and_leader_loss, run_group_faults, run_maintenance,
 };
 use crate::cluster::large_groups::run_learner_loss;
 use crate::cluster::machine_conditions::{run_clocks_ahead, run_shared_cores, run_starvation};
@@ -70,6 +74,15 @@ pub enum Scenario {
     Overload,
     /// A group loses its majority, and regains it.
     MajorityLoss,
+    /// One of four groups is killed, paused or cut off, and returns with intact, old or empty disks;
+    /// every epoch must be complete.
+    GroupLoss,
+    /// One of four groups is slow, lossy, or has bad disks or clocks; every epoch must be complete.
+    GroupDegradation,
+    /// One of four groups is down while another loses its leader; every epoch must be complete.
+    GroupAndLeaderLoss,
+    /// One of four groups announces maintenance and stops; no result may be delayed.
+    Maintenance,
     /// Overlapping faults on every node and gateway.
     Chaos,
     /// Every machine is without power for a second, so that open epochs resume from the disks.
@@ -96,13 +109,22 @@ const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
     (Scenario::Overload, 1),
 ];
 
+/// With four groups, these 100 seeds follow those of `MIXED_PERCENTAGES`.
+const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 4] = [
+    (Scenario::GroupLoss, 55),
+    (Scenario::GroupDegradation, 20),
+    (Scenario::GroupAndLeaderLoss, 20),
+    (Scenario::Maintenance, 5),
+];
+
 impl Scenario {
-    /// Returns the scenario that runs `seed`.
-    pub fn select_scenario(self, seed: u64) -> Self {
+    /// Returns the scenario that runs `seed` in a consortium of `groups`.
+    pub fn select_scenario(self, seed: u64, groups: GroupSet) -> Self {
         if self != Self::Mixed {
             return self;
         }
-        let scenarios: Vec<_> = (MIXED_PERCENTAGES.into_iter())
+        let group_faults = GROUP_FAULT_PERCENTAGES.into_iter().filter(|_| groups == GroupSet::FOUR);
+        let scenarios: Vec<_> = (MIXED_PERCENTAGES.into_iter().chain(group_faults))
             .flat_map(|(scenario, percentage)| std::iter::repeat_n(scenario, percentage))
             .collect();
         scenarios[(seed % scenarios.len() as u64) as usize]
@@ -112,12 +134,16 @@ impl Scenario {
         run_simulation(seed, async |world| self.run_in_world(world).await)
     }
 
-    pub fn run_seeds(self, seeds: Range<u64>) -> Vec<RunReport> {
-        run_seeds(seeds, async |world| self.run_in_world(world).await)
+    /// The scenarios in which a whole group may fail always have four groups.
+    pub fn run_seeds(self, seeds: Range<u64>, groups: GroupSet) -> Vec<RunReport> {
+        run_seeds(seeds, async |world| {
+            world.set_groups(groups);
+            self.run_in_world(world).await
+        })
     }
 
     async fn run_in_world(self, world: World) {
-        match self.select_scenario(world.get_seed()) {
+        match self.select_scenario(world.get_seed(), world.get_groups()) {
             Self::Mixed => unreachable!("a mix consists of other scenarios"),
             Self::Raft => raft_group::run_raft_scenario(world).await,
             Self::NodeLoss => scenarios::run_node_faults(world, NODE_LOSSES).await,
@@ -139,6 +165,12 @@ impl Scenario {
             Self::Stragglers => scenarios::run_stragglers(world).await,
             Self::Overload => scenarios::run_overload(world).await,
             Self::MajorityLoss => scenarios::run_majority_loss(world).await,
+            Self::GroupLoss => run_group_faults(world, GROUP_LOSSES).await,
+            Self::GroupDegradation => {
+                run_group_faults(world.clone(), &GroupFault::draw_degradations(&world)).await
+            }
+            Self::GroupAndLeaderLoss => run_group_and_leader_loss(world).await,
+            Self::Maintenance => run_maintenance(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,
             Self::Blackout => scenarios::run_outage(world, Duration::from_secs(1)).await,
             Self::HourOutage => scenarios::run_outage(world, Duration::from_secs(3_600)).await,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use clap::{Parser, Subcommand, ValueEnum};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::{GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::targets::{
     ADAPTATION_EPOCH_COUNT, Condition, MeasurementPlan, slow_down_groups,
 };
@@ -38,6 +38,13 @@ struct Arguments {
     /// The number of consecutive seeds. RAYON_NUM_THREADS limits how many run at once.
     #[arg(long, global = true, default_value_t = 1)]
     count: u64,
+    /// The number of groups, 3 or 4. The scenarios in which a whole group may fail always have 4.
+    #[arg(long, global = true, default_value = "3", value_parser = parse_groups)]
+    groups: GroupSet,
+}
+
+fn parse_groups(text: &str) -> Result<GroupSet, String> {
+    GroupSet::with_count(text.parse().map_err(|error| format!("{error}"))?)
 }
 
 #[derive(Subcommand)]
@@ -69,7 +76,7 @@ fn write_virtual_time(writer: &mut Writer<'_>) -> fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Arguments { scenario, command, seed, count } = Arguments::parse();
+    let Arguments { scenario, command, seed, count, groups } = Arguments::parse();
     if count == 1 && std::env::var_os(EnvFilter::DEFAULT_ENV).is_some() {
         tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::from_default_env())
@@ -79,10 +86,11 @@ fn main() -> ExitCode {
             .init();
     }
     let reports = match command {
-        None => scenario.run_seeds(seed..seed + count),
+        None => scenario.run_seeds(seed..seed + count, groups),
         Some(Command::Measure { condition, plan }) => {
             println!("targets: {:?}", condition.get_targets(plan.member_count));
             run_seeds(seed..seed + count, async |world| {
+                world.set_groups(groups);
                 record_phases(&world, plan.measure_condition(&world, condition).await);
                 if count == 1 {
                     print_traffic(&world);
@@ -90,12 +98,13 @@ fn main() -> ExitCode {
             })
         }
         Some(Command::Severity { kind, value, plan }) => {
-            return sweep_severities(kind, value, plan, seed..seed + count);
+            return sweep_severities(kind, value, plan, seed..seed + count, groups);
         }
     };
     let failures: Vec<_> = reports.iter().filter(|report| !report.violations.is_empty()).collect();
     for RunReport { seed, violations, .. } in &failures {
-        let name = command.is_none().then(|| format!(" ({:?})", scenario.select_scenario(*seed)));
+        let name =
+            command.is_none().then(|| format!(" ({:?})", scenario.select_scenario(*seed, groups)));
         println!("seed {seed}{}: {}", name.unwrap_or_default(), violations.join("; "));
     }
     print_counts(&reports);
@@ -115,6 +124,7 @@ fn sweep_severities(
     value: Option<f64>,
     plan: MeasurementPlan,
     seeds: Range<u64>,
+    groups: GroupSet,
 ) -> ExitCode {
     let mut exit_code = ExitCode::SUCCESS;
     println!("kind,value,worst_of_first_two_epochs_ms,worst_later_epoch_ms,failed_seeds");
@@ -125,6 +135,7 @@ fn sweep_severities(
         let values = severities.map(|severity| kind.interpolate_value(severity)).collect();
         for value in value.map_or(values, |value| vec![value]) {
             let reports = run_seeds(seeds.clone(), async |world| {
+                world.set_groups(groups);
                 let (fault, is_leader) = (Fault::Slow(kind, value), world.get_seed() % 2 == 1);
                 let inject = async |cluster: &_| slow_down_groups(cluster, fault, is_leader).await;
                 record_phases(&world, plan.measure_latencies(&world, false, inject).await);

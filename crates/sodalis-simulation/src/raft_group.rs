@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sodalis_consensus::{Replica, ReplicaConfig, StateMachine, Timeouts};
+use sodalis_consensus::{ConfirmedClock, Replica, ReplicaConfig, StateMachine, Timeouts};
 use sodalis_net::Caller;
 use sodalis_protocol::{GroupId, Name, Party};
 use tokio::time::sleep;
@@ -172,6 +172,12 @@ pub fn create_replica_config(machine: &Machine, voters: BTreeMap<Name, String>) 
     }
 }
 
+/// Returns a clock with which no majority restarts while a voter is absent, so that no committed record
+/// is ever lost.
+pub fn create_unconfirmed_clock() -> ConfirmedClock {
+    Arc::new(|| Box::pin(std::future::ready(None)))
+}
+
 async fn run_replica(
     process: Arc<Process>,
     voters: BTreeMap<Name, String>,
@@ -187,6 +193,7 @@ async fn run_replica(
         &mut router,
         config,
         History::default(),
+        create_unconfirmed_clock(),
     )
     .expect("the configuration is valid");
     process.serve_requests(router);

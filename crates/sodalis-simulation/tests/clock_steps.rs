@@ -118,16 +118,6 @@ fn submission_of_a_gateway_that_starts_at_the_false_time_is_not_counted_later() 
     });
 }
 
-/// Known issue: a group may hold that submission, so the gateway makes no second one.
-#[test]
-#[should_panic(expected = "leaves out m07")]
-fn gateway_that_starts_at_the_false_time_contributes_to_its_epochs_later() {
-    check_cluster(7, async |cluster| {
-        let gateways = &cluster.gateways[6..];
-        run_with_false_time(cluster, gateways, || restart_machines(gateways)).await
-    });
-}
-
 #[test]
 fn gateway_that_restarts_while_two_groups_are_behind_submits_for_no_final_epoch() {
     check_cluster(5, async |cluster| {

@@ -426,9 +426,7 @@ fn first_epoch_to_close_after_starvation_is_published() {
     });
 }
 
-/// Known issue: the restarted voter cannot tell its disk from an old one.
 #[test]
-#[should_panic(expected = "failed: Some(Timeout)")]
 fn voter_that_restarts_while_another_is_down_fails_no_epoch() {
     check_cluster(start_small_cluster, async |cluster| {
         cluster.nodes.a[2].kill_process();

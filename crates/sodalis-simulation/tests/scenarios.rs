@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::{GroupId, GroupSet, Party};
 use sodalis_simulation::Scenario;
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::targets::{Condition, MeasurementPlan};
@@ -13,7 +13,7 @@ use sodalis_simulation::world::{Machine, run_simulation};
 
 fn check_scenario(scenario: Scenario, seeds_per_core: u64) {
     let core_count = rayon::current_num_threads() as u64;
-    for report in scenario.run_seeds(0..seeds_per_core * core_count) {
+    for report in scenario.run_seeds(0..seeds_per_core * core_count, GroupSet::THREE) {
         assert_eq!(report.violations, [""; 0], "{scenario:?}, seed={}", report.seed);
     }
 }
@@ -177,7 +177,7 @@ fn abstentions_are_not_retried_behind_the_backlog_of_an_outage() {
 #[test]
 fn seed_reproduces_a_run_exactly() {
     for scenario in [Scenario::Raft, Scenario::Chaos] {
-        let reports = scenario.run_seeds(100..102);
+        let reports = scenario.run_seeds(100..102, GroupSet::THREE);
         assert_eq!(scenario.run_seed(100), reports[0]);
         assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
     }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use sodalis_consensus::{Replica, ReplicaConfig};
 use sodalis_protocol::Name;
 use sodalis_simulation::faults::Fault;
-use sodalis_simulation::raft_group::{History, RaftGroup, create_replica_config};
+use sodalis_simulation::raft_group::{
+    History, RaftGroup, create_replica_config, create_unconfirmed_clock,
+};
 use sodalis_simulation::world::{Machine, World, run_simulation};
 use tokio::time::sleep;
 
@@ -22,7 +24,14 @@ fn start_replacement(group: &RaftGroup, voters: BTreeMap<Name, String>) -> Arc<M
         async move {
             let (client, mut router) = (process.create_client(), process.create_router());
             let state = History::default();
-            let replica = Replica::start_raft(process.clone(), client, &mut router, config, state);
+            let replica = Replica::start_raft(
+                process.clone(),
+                client,
+                &mut router,
+                config,
+                state,
+                create_unconfirmed_clock(),
+            );
             process.serve_requests(router);
             let replica = replica.unwrap();
             replica.watch_status().wait_for(|status| status.is_caught_up).await.unwrap();

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sodalis_net::timeouts::{IDLE_STATEMENT_INTERVAL, STATEMENT_INTERVAL, STATEMENT_TIMEOUT};
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet, StatementStore};
-use sodalis_protocol::{GroupId, Party, is_network_address};
+use sodalis_protocol::{Party, is_network_address};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 

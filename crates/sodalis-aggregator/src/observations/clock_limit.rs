@@ -185,6 +185,7 @@ impl ClockLimit {
 #[cfg(test)]
 mod tests {
     use sodalis_protocol::GroupSet;
+    use tokio::time::sleep;
 
     use super::*;
 

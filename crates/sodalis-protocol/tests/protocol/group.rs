@@ -55,7 +55,17 @@ impl Group {
 
     pub fn create_planner(&self, unix_millis: u64, leadership_millis: u64) -> Planner<'_> {
         let Self { id: group, ref consortium, ref state, ref store, ref queue, .. } = *self;
-        Planner { group, consortium, state, store, unix_millis, leadership_millis, queue }
+        Planner {
+            group,
+            consortium,
+            state,
+            store,
+            unix_millis,
+            leadership_millis,
+            queue,
+            silent_groups: Default::default(),
+            min_outcome_epoch: Default::default(),
+        }
     }
 
     pub fn plan_records(&self, unix_millis: u64, leadership_millis: u64) -> Vec<Record> {

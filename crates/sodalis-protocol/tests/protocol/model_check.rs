@@ -197,6 +197,8 @@ impl Scenario {
                 unix_millis: last_close_millis + 4_000,
                 leadership_millis: u64::MAX,
                 queue: &BTreeMap::new(),
+                silent_groups: Default::default(),
+                min_outcome_epoch: Default::default(),
             };
             records.extend(planner.plan_records());
         }

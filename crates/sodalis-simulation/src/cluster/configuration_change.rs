@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, GroupSet, Party, Triple};
+use sodalis_protocol::{Consortium, Epoch, Party};
 use tokio::time::sleep;
 
 use super::scenarios::{NODE_LOSSES, disrupt_gateways, disrupt_one_node_per_group};
-use super::{Cluster, ClusterShape};
+use super::{Cluster, ClusterShape, create_consortium};
 use crate::faults::Fault;
 use crate::world::{Machine, World};
 
@@ -26,10 +26,10 @@ const FAULT_END_TIME: Duration = Duration::from_secs(40);
 pub async fn run_configuration_change(world: World) {
     let shape = ClusterShape::draw_shape(&world);
     let rotated_party = match world.draw_bool(0.5) {
-        true => Party::Group(world.draw_item(&GroupSet::THREE)),
+        true => Party::Group(world.draw_item(&world.get_groups())),
         false => Party::Member(TestConsortium::get_member_name(0)),
     };
-    let initial = TestConsortium::new(shape.member_count).consortium;
+    let initial = create_consortium(&world, shape.member_count, |_| {});
     let changed = create_changed_consortium(&initial, &rotated_party);
     let shape = ClusterShape { member_count: shape.member_count + 1, ..shape };
     let cluster = Cluster::create_machines(&world, shape, changed.clone());
@@ -41,7 +41,7 @@ pub async fn run_configuration_change(world: World) {
         }
         machine.start_process();
     }
-    join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
+    cluster.wait_for_all_groups().await;
 
     let installers = draw_installers(&cluster, &rotated_party);
     let install_version = async |machine| {
@@ -61,14 +61,14 @@ pub async fn run_configuration_change(world: World) {
 /// has a full disk. No epoch fails or leaves out a member.
 pub async fn run_version_faults(world: World) {
     let shape = ClusterShape::draw_shape(&world);
-    let initial = TestConsortium::new(shape.member_count).consortium;
-    let rotated_party = Party::Group(world.draw_item(&GroupSet::THREE));
+    let initial = create_consortium(&world, shape.member_count, |_| {});
+    let rotated_party = Party::Group(world.draw_item(&world.get_groups()));
     let changed = create_changed_consortium(&initial, &rotated_party);
     let cluster = Cluster::create_machines(&world, shape, changed.clone());
     let machines = world.list_machines();
     machines.iter().for_each(|machine| cluster.install_consortium(machine, &initial));
     let mut full_nodes = Vec::new();
-    for node in Triple::ABC.get_groups().map(|group| cluster.draw_node(group)) {
+    for node in cluster.groups.into_iter().map(|group| cluster.draw_node(group)) {
         match world.draw_number(0..3) {
             0 => full_nodes.push(node),
             1 if node.identity.party == rotated_party => {
@@ -78,7 +78,7 @@ pub async fn run_version_faults(world: World) {
         }
     }
     machines.iter().for_each(Machine::start_process);
-    join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
+    cluster.wait_for_all_groups().await;
     full_nodes.iter().for_each(|node| node.file_system.lock().is_full = true);
     let time = world.draw_millis(0..=MAX_INSTALLATION_MILLIS);
     sleep(time.saturating_sub(world.get_elapsed_time())).await;
@@ -90,7 +90,7 @@ pub async fn run_version_faults(world: World) {
 /// at a time. No epoch fails or leaves out a member.
 pub async fn run_refused_version(world: World) {
     let cluster = Cluster::start_machines(&world, ClusterShape::draw_shape(&world));
-    let group = world.draw_item(&GroupSet::THREE);
+    let group = cluster.draw_group();
     let refused = create_changed_consortium(&cluster.shared.consortium, &Party::Group(group));
     cluster.wait_for_result(CHANGE_EPOCH).await;
     cluster.nodes[group].iter().for_each(|node| cluster.install_consortium(node, &refused));
@@ -128,7 +128,7 @@ fn draw_installers(cluster: &Cluster, rotated_party: &Party) -> Vec<Arc<Machine>
         matches!(rotated_party, Party::Group(_)) || gateway.identity.party == *rotated_party
     };
     let mut installers: Vec<_> = cluster.gateways.iter().filter(must_approve).cloned().collect();
-    for (group, count) in GroupSet::THREE.into_iter().zip([2, 1, 1]) {
+    for (group, count) in cluster.groups.into_iter().zip([2, 1, 1, 1]) {
         let endpoint_count = cluster.shared.consortium.get_latest().groups[group].endpoints.len();
         let mut endpoints = cluster.nodes[group][..endpoint_count].to_vec();
         endpoints.shuffle(&mut *cluster.world.lock_random());

@@ -1,11 +1,9 @@
 //! Groups with many learners, which start together and fail together.
 
-use futures::future::join_all;
 use rand::seq::SliceRandom;
-use sodalis_protocol::GroupSet;
 use sodalis_protocol::testing::TestConsortium;
 
-use super::{Cluster, ClusterShape};
+use super::{Cluster, ClusterShape, create_consortium};
 use crate::world::{Machine, World};
 
 /// All nodes start at once. Before the first upload, a third of each group's learners stop for good,
@@ -13,14 +11,13 @@ use crate::world::{Machine, World};
 pub async fn run_learner_loss(world: World) {
     let learner_count = world.draw_item(&[9, 21, 70]);
     let shape = ClusterShape { learner_count, ..ClusterShape::SMALLEST };
-    let consortium = TestConsortium::with_changes(shape.member_count, |configuration| {
+    let consortium = create_consortium(&world, shape.member_count, |configuration| {
         configuration.layout.ipv4_shard_count = Some(16);
     });
-    let cluster = Cluster::create_machines(&world, shape, consortium.consortium);
+    let cluster = Cluster::create_machines(&world, shape, consortium);
     world.list_machines().iter().for_each(Machine::start_process);
     if world.draw_bool(0.5) {
-        let start_times =
-            join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
+        let start_times = cluster.wait_for_all_groups().await;
         start_times
             .into_iter()
             .for_each(|time| world.record_duration("start to healthy group", time));
@@ -29,7 +26,7 @@ pub async fn run_learner_loss(world: World) {
         tokio::time::sleep(world.draw_millis(500..=3_000)).await;
     }
     let stop_machine = world.draw_item(&[Machine::kill_process, Machine::cut_power]);
-    for group in GroupSet::THREE {
+    for group in cluster.groups {
         let mut learners = cluster.nodes[group][shape.voter_count..].to_vec();
         learners.shuffle(&mut *world.lock_random());
         learners[..learner_count / 3].iter().for_each(|learner| stop_machine(learner));

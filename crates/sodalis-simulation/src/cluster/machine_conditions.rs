@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use sodalis_protocol::GroupId;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, GroupSet, Triple};
 use tokio::time::sleep;
 
 use super::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
@@ -19,7 +19,7 @@ const MAX_OUTAGE_TRAFFIC_FACTOR: f64 = 7.0;
 async fn start_cluster(world: &World, layout_size: LayoutSize) -> Cluster {
     let options = ClusterOptions { layout_size, has_collectors: false };
     let cluster = Cluster::start_with_capacity(world, ClusterShape::draw_shape(world), options);
-    join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
+    cluster.wait_for_all_groups().await;
     cluster
 }
 
@@ -35,7 +35,7 @@ pub async fn run_shared_cores(world: World) {
     let cluster = start_cluster(&world, LayoutSize::Small).await;
     let competitor_count = world.draw_number(1..=8);
     tracing::warn!(competitor_count, "sharing the cores");
-    modify_groups(&cluster, &GroupSet::THREE, |it| it.cpu_competitor_count = competitor_count);
+    modify_groups(&cluster, &cluster.groups, |it| it.cpu_competitor_count = competitor_count);
     cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
     cluster.sleep_until_offset(world.draw_number(-3_500..400)).await;
     let slow_down_node = async |group: &GroupId| {
@@ -43,7 +43,7 @@ pub async fn run_shared_cores(world: World) {
         let faults = [Fault::SlowPort, Fault::SlowPort, Fault::Slow(Slowness::Disk, disk_millis)];
         world.draw_item(&faults).inject_into(&cluster.draw_node(*group), FAULT_DURATION).await;
     };
-    join_all(GroupSet::THREE[world.draw_number(0..=1)..].iter().map(slow_down_node)).await;
+    join_all(cluster.groups[world.draw_number(0..=1)..].iter().map(slow_down_node)).await;
     cluster.check_promises(TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 3).await;
 }
 
@@ -51,7 +51,7 @@ pub async fn run_shared_cores(world: World) {
 /// minute. The first epoch to start afterwards is complete.
 pub async fn run_starvation(world: World) {
     let cluster = start_cluster(&world, LayoutSize::Minimal).await;
-    let groups = &GroupSet::THREE[world.draw_number(0..=2)..];
+    let groups = &cluster.groups[world.draw_number(0..=2)..];
     let competitor_count = (10.0 * 300_f64.powf(world.draw_number(0.0..=1.0))) as u32;
     sleep(world.draw_millis(0..=10_000)).await;
     tracing::warn!(competitor_count, ?groups, "starving");
@@ -67,7 +67,8 @@ pub async fn run_starvation(world: World) {
 /// afterwards is complete.
 pub async fn run_clocks_ahead(world: World) {
     let cluster = start_cluster(&world, LayoutSize::Minimal).await;
-    let groups = Triple::ABC.get_peers(world.draw_item(&GroupSet::THREE));
+    let first_group = cluster.get_next_group(cluster.draw_group());
+    let groups = [first_group, cluster.get_next_group(first_group)];
     let offset_millis = (30_000.0 * 1440_f64.powf(world.draw_number(0.0..=1.0))) as i64;
     sleep(world.draw_millis(0..=20_000)).await;
     tracing::warn!(offset_millis, ?groups, "stepping the clocks");

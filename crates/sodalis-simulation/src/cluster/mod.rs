@@ -3,6 +3,7 @@
 mod checkers;
 mod collection;
 pub mod configuration_change;
+pub mod group_faults;
 mod history;
 pub mod large_groups;
 pub mod machine_conditions;
@@ -18,6 +19,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use sodalis_aggregator::Node;
 use sodalis_net::Caller;
@@ -29,7 +31,7 @@ use tokio::time::{Instant, sleep};
 
 use self::checkers::{SAFETY_CHECKERS, check_completeness, check_latency, check_progress};
 use self::history::{Delivery, History};
-pub use self::options::{ClusterOptions, ClusterShape, LayoutSize};
+pub use self::options::{ClusterOptions, ClusterShape, LayoutSize, create_consortium};
 use self::processes::{run_gateway, run_node};
 use crate::world::{Machine, World};
 
@@ -55,6 +57,7 @@ pub enum PlantedBug {
 pub struct Cluster {
     pub world: World,
     pub shape: ClusterShape,
+    pub groups: GroupSet,
     /// The voters of each group, then its learners.
     pub nodes: PerGroup<Vec<Arc<Machine>>>,
     pub gateways: Vec<Arc<Machine>>,
@@ -88,7 +91,7 @@ impl Cluster {
         options: ClusterOptions,
     ) -> Self {
         tracing::warn!(?shape, ?options, "starting the cluster");
-        let consortium = options.create_consortium(shape.member_count);
+        let consortium = options.create_consortium(world, shape.member_count);
         world.set_capacity(options.compute_capacity(&consortium));
         let mut cluster = Self::create_machines(world, shape, consortium);
         cluster.shared.history.lock().has_collectors = options.has_collectors;
@@ -105,8 +108,11 @@ impl Cluster {
     /// Starts every process at the start of the consortium's first epoch, with the minimal layout.
     pub fn start_machines(world: &World, shape: ClusterShape) -> Self {
         tracing::warn!(?shape, "starting the cluster");
-        let cluster =
-            Self::create_machines(world, shape, TestConsortium::new(shape.member_count).consortium);
+        let cluster = Self::create_machines(
+            world,
+            shape,
+            create_consortium(world, shape.member_count, |_| {}),
+        );
         world.list_machines().iter().for_each(Machine::start_process);
         cluster
     }
@@ -117,6 +123,7 @@ impl Cluster {
         shape: ClusterShape,
         consortium: Arc<Consortium>,
     ) -> Self {
+        let groups = consortium.get_groups();
         let shared = Arc::new(SharedState {
             consortium,
             installed_consortiums: watch::Sender::default(),
@@ -124,7 +131,7 @@ impl Cluster {
             running_nodes: Mutex::default(),
             planted_bug: Mutex::default(),
         });
-        let nodes = PerGroup::from_fn(GroupSet::THREE, |group| {
+        let nodes = PerGroup::from_fn(groups, |group| {
             let names: Vec<Name> = (1..=shape.voter_count + shape.learner_count)
                 .map(|number| format!("{group}{number}").parse().expect("the name is valid"))
                 .collect();
@@ -149,7 +156,15 @@ impl Cluster {
         world.set_observer(move |exchange| {
             observer.history.lock().record_exchange(exchange, &observer.consortium)
         });
-        Self { world: world.clone(), shape, nodes, gateways, collectors: Vec::new(), shared }
+        Self {
+            world: world.clone(),
+            shape,
+            groups,
+            nodes,
+            gateways,
+            collectors: Vec::new(),
+            shared,
+        }
     }
 
     /// Replaces the `consortium.toml` of `machine`, which survives the loss of its data directory.
@@ -172,12 +187,23 @@ impl Cluster {
     }
 
     pub fn find_leader(&self, group: GroupId) -> Option<Arc<Machine>> {
-        let running_nodes = self.shared.running_nodes.lock();
-        let is_leader = |machine: &&Arc<Machine>| {
-            let node = running_nodes.get(&machine.identity.name).and_then(Weak::upgrade);
-            node.is_some_and(|node| node.is_leader())
-        };
+        let is_leader =
+            |machine: &&Arc<Machine>| self.find_node(machine).is_some_and(|node| node.is_leader());
         self.nodes[group].iter().find(is_leader).cloned()
+    }
+
+    /// Returns the running process of `machine`.
+    pub fn find_node(&self, machine: &Machine) -> Option<Arc<Node>> {
+        self.shared.running_nodes.lock().get(&machine.identity.name)?.upgrade()
+    }
+
+    pub fn draw_group(&self) -> GroupId {
+        self.world.draw_item(&self.groups)
+    }
+
+    /// Returns the group after `group`, or the first one after the last.
+    pub fn get_next_group(&self, group: GroupId) -> GroupId {
+        self.groups[(group.get_index() + 1) % self.groups.len()]
     }
 
     /// Returns the leader half of the time, and otherwise any node.
@@ -192,7 +218,7 @@ impl Cluster {
         let list_unhealthy = || self.nodes[group].iter().filter(|machine| !machine.is_ready());
         let is_demoted = |machine: &Arc<Machine>| {
             let name = &machine.identity.name;
-            let node = self.shared.running_nodes.lock().get(name).and_then(Weak::upgrade);
+            let node = self.find_node(machine);
             node.and_then(|it| it.get_state().get_roster(group).find_node(name)?.slow_resource)
                 .is_some()
         };
@@ -202,6 +228,11 @@ impl Cluster {
             world.report_violation("liveness", format_args!("group {group} is unhealthy"));
         }
         start_time.elapsed()
+    }
+
+    /// Like [`Self::wait_for_group`], for every group.
+    pub async fn wait_for_all_groups(&self) -> Vec<Duration> {
+        join_all(self.groups.into_iter().map(|group| self.wait_for_group(group))).await
     }
 
     /// Exempts `gateway` from contributing to, and promptly showing, `epochs`.
@@ -309,7 +340,7 @@ impl Cluster {
             let period = self.shared.consortium.get_close_millis(epoch)..loss.unix_millis;
             let is_sealed = |member: &Name| {
                 let mut seals =
-                    GroupSet::THREE.into_iter().flat_map(|group| seals.get_values(&(epoch, group)));
+                    self.groups.into_iter().flat_map(|group| seals.get_values(&(epoch, group)));
                 seals.any(|seal| seal.contains_key(member))
             };
             let mut nodes = self.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);

@@ -8,6 +8,15 @@ use sodalis_sketch::{LayoutParameters, get_component_size};
 
 use crate::world::{Capacity, World};
 
+/// Returns a consortium of the groups of `world`, with `change` applied to its configuration.
+pub fn create_consortium(
+    world: &World,
+    member_count: usize,
+    change: impl FnOnce(&mut Configuration),
+) -> Arc<Consortium> {
+    TestConsortium::with_groups(world.get_groups(), member_count, change).consortium
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct ClusterShape {
     pub voter_count: usize,
@@ -46,8 +55,8 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    pub(super) fn create_consortium(self, member_count: usize) -> Arc<Consortium> {
-        let test = TestConsortium::with_changes(member_count, |configuration| {
+    pub(super) fn create_consortium(self, world: &World, member_count: usize) -> Arc<Consortium> {
+        create_consortium(world, member_count, |configuration| {
             let (minimal, full) = (LayoutParameters::new_minimal(), LayoutParameters::default());
             configuration.layout = match self.layout_size {
                 LayoutSize::Minimal => minimal,
@@ -64,8 +73,7 @@ impl ClusterOptions {
             configuration.detection.scan_window_seconds = 10;
             configuration.detection.scan_min_destinations = 1;
             configuration.detection.vote_lifetime_seconds = 0;
-        });
-        test.consortium
+        })
     }
 
     pub(super) fn compute_capacity(self, consortium: &Consortium) -> Capacity {

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
+use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupSet, Triple};
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, ClusterOptions, ClusterShape};
+use super::{Cluster, ClusterOptions, ClusterShape, create_consortium};
 use crate::faults::{Fault, LinkFault, Slowness, inject_random_faults};
 use crate::world::{Machine, World};
 
@@ -40,7 +40,7 @@ pub const BAD_LINKS: &[Fault] = &[Fault::PartialPartition, Fault::LossyNetwork];
 pub const HIDDEN_FAULTS: &[Fault] = &[Fault::DistantClock, Fault::HungDisk, Fault::SlowPort];
 
 /// Starts a cluster of a random shape, and waits until it is healthy.
-async fn start_cluster(world: &World) -> Cluster {
+pub(super) async fn start_cluster(world: &World) -> Cluster {
     start_with_options(world, ClusterShape::draw_shape(world), ClusterOptions::default()).await
 }
 
@@ -50,18 +50,18 @@ async fn start_with_options(
     options: ClusterOptions,
 ) -> Cluster {
     let cluster = Cluster::start_with_capacity(world, shape, options);
-    join_all(GroupSet::THREE.into_iter().map(|group| cluster.wait_for_group(group))).await;
+    cluster.wait_for_all_groups().await;
     cluster
 }
 
 /// Sleeps until a random moment, most often one between an epoch's upload and its result.
-async fn sleep_until_critical_moment(cluster: &Cluster) {
+pub(super) async fn sleep_until_critical_moment(cluster: &Cluster) {
     let ranges = [-100..=350, 100..=1_000, 100..=1_000, -1_000..=2_500, 0..=9_999];
     let range = cluster.world.draw_item(&ranges);
     cluster.sleep_until_offset(cluster.world.draw_number(range)).await;
 }
 
-fn draw_fault_duration(world: &World) -> Duration {
+pub(super) fn draw_fault_duration(world: &World) -> Duration {
     world.draw_millis(0..=world.draw_item(&[100, 3_000, 25_000]))
 }
 
@@ -92,7 +92,7 @@ pub(super) async fn disrupt_one_node_per_group(
             sleep(Duration::from_secs(3)).await;
         }
     };
-    join_all(GroupSet::THREE.into_iter().map(disrupt_group)).await;
+    join_all(cluster.groups.into_iter().map(disrupt_group)).await;
 }
 
 /// One group loses its links to another group or to some members, or a part of their packets. No
@@ -101,9 +101,9 @@ pub async fn run_partitions(world: World) {
     let cluster = start_cluster(&world).await;
     while world.get_elapsed_time() < FAULT_END_TIME {
         sleep_until_critical_moment(&cluster).await;
-        let group = world.draw_item(&GroupSet::THREE);
+        let group = cluster.draw_group();
         let members = &cluster.gateways[..world.draw_number(1..=cluster.gateways.len())];
-        let others = world.draw_item(&[&cluster.nodes[Triple::ABC.get_peers(group)[0]], members]);
+        let others = world.draw_item(&[&cluster.nodes[cluster.get_next_group(group)], members]);
         let loss = LinkFault::Loss(Slowness::Loss.interpolate_value(world.draw_number(0.0..=1.0)));
         let fault = world.draw_item(&[LinkFault::Partition, loss]);
         fault.inject_between(&cluster.nodes[group], others, draw_fault_duration(&world)).await;
@@ -174,13 +174,13 @@ pub async fn run_overload(world: World) {
         world.draw_item(&[(2, 1_200..=4_000), (10, 5_500..=6_500)]);
     let compute_time = world.draw_millis(compute_millis);
     let shape = ClusterShape::SMALLEST;
-    let consortium = TestConsortium::with_changes(shape.member_count, |configuration| {
+    let consortium = create_consortium(&world, shape.member_count, |configuration| {
         configuration.timing.epoch_seconds = epoch_seconds;
         configuration.first_epoch = configuration.timing.get_epoch_at(world.get_unix_millis());
     });
-    let cluster = Cluster::create_machines(&world, shape, consortium.consortium);
+    let cluster = Cluster::create_machines(&world, shape, consortium);
     world.list_machines().iter().for_each(Machine::start_process);
-    let groups = &GroupSet::THREE[..world.draw_item(&[1, 3])];
+    let groups = &cluster.groups[..world.draw_item(&[1, cluster.groups.len()])];
     let set_compute_time = |compute_time| {
         for machine in groups.iter().flat_map(|&group| &cluster.nodes[group]) {
             machine.conditions.send_modify(|conditions| conditions.compute_time = compute_time);
@@ -202,7 +202,7 @@ pub async fn run_overload(world: World) {
 pub async fn run_majority_loss(world: World) {
     let cluster = start_cluster(&world).await;
     let voter_count = cluster.shape.voter_count;
-    let mut voters = cluster.nodes[world.draw_item(&GroupSet::THREE)][..voter_count].to_vec();
+    let mut voters = cluster.nodes[cluster.draw_group()][..voter_count].to_vec();
     voters.shuffle(&mut *world.lock_random());
     voters.truncate(world.draw_number(voter_count / 2 + 1..=voter_count));
     let duration = world.draw_millis(0..=world.draw_item(&[3_000, 15_000, 60_000]));
@@ -230,7 +230,7 @@ pub async fn run_chaos(world: World) {
     let disrupt_group =
         |group| inject_random_faults(&cluster.nodes[group], 1, duration, &[15, 60, 200]);
     tokio::join!(
-        join_all(GroupSet::THREE.into_iter().map(disrupt_group)),
+        join_all(cluster.groups.into_iter().map(disrupt_group)),
         inject_random_faults(&cluster.gateways, cluster.gateways.len(), duration, &[30, 200]),
     );
     check_resumption(&cluster).await;

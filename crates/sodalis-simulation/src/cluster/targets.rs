@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use sodalis_protocol::GroupId;
 use sodalis_protocol::rpc::Lane;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, GroupSet, Triple};
 use tokio::time::sleep;
 
 use super::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
@@ -104,7 +104,7 @@ impl Condition {
         match self {
             Self::ColdStart => {}
             Self::StealTime => {
-                let nodes = GroupSet::THREE.iter().flat_map(|&group| &nodes[group]);
+                let nodes = cluster.groups.iter().flat_map(|&group| &nodes[group]);
                 join_all(nodes.map(|node| vary_steal_time(node))).await;
             }
             Self::LateMember => {
@@ -168,7 +168,7 @@ async fn vary_steal_time(machine: &Machine) {
 async fn disrupt_leaders(cluster: &Cluster, fault: Fault) {
     loop {
         cluster.sleep_until_offset(cluster.world.draw_number(0..1_000)).await;
-        let group = cluster.world.draw_item(&GroupSet::THREE);
+        let group = cluster.draw_group();
         let leader = cluster.find_leader(group).unwrap_or_else(|| cluster.draw_node(group));
         fault.inject_into(&leader, Duration::from_secs(4)).await;
     }
@@ -183,7 +183,7 @@ fn select_voter(cluster: &Cluster, group: GroupId, is_leader: bool) -> &Arc<Mach
 /// Slows down one node of each group for the rest of the run: its leader, or else another voter.
 pub async fn slow_down_groups(cluster: &Cluster, fault: Fault, is_leader: bool) {
     cluster.sleep_until_offset(cluster.world.draw_number(-4_000..600)).await;
-    let nodes = Triple::ABC.get_groups().map(|group| select_voter(cluster, group, is_leader));
+    let nodes = cluster.groups.into_iter().map(|group| select_voter(cluster, group, is_leader));
     join_all(nodes.map(|node| fault.inject_into(node, WHOLE_RUN))).await;
 }
 

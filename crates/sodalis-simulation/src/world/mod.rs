@@ -22,7 +22,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sodalis_net::Caller;
-use sodalis_protocol::{Name, Party};
+use sodalis_protocol::{GroupSet, Name, Party};
 use tokio::runtime::{Builder, RngSeed};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -65,6 +65,7 @@ struct WorldState {
     random: Mutex<StdRng>,
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
     capacity: OnceLock<Capacity>,
+    groups: Mutex<GroupSet>,
     /// By the indices of the source and the destination.
     links: watch::Sender<BTreeMap<(usize, usize), LinkState>>,
     traffic: Mutex<TrafficLog>,
@@ -103,6 +104,7 @@ pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport
             random: Mutex::new(StdRng::seed_from_u64(seed)),
             machines: Mutex::default(),
             capacity: OnceLock::new(),
+            groups: Mutex::new(GroupSet::THREE),
             links: watch::Sender::default(),
             traffic: Mutex::default(),
             announcements: Mutex::default(),
@@ -156,6 +158,15 @@ impl World {
         });
         self.0.machines.lock().insert(machine.address.clone(), machine.clone());
         machine
+    }
+
+    /// Sets the groups of the cluster that is started next. The default is three.
+    pub fn set_groups(&self, groups: GroupSet) {
+        *self.0.groups.lock() = groups;
+    }
+
+    pub fn get_groups(&self) -> GroupSet {
+        *self.0.groups.lock()
     }
 
     pub fn list_machines(&self) -> Vec<Arc<Machine>> {

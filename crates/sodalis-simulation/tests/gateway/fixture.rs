@@ -346,6 +346,9 @@ impl Fixture {
             leader: None,
             head,
             configuration_version: 1,
+            liveness: Default::default(),
+            silent_groups: Default::default(),
+            is_fenced: false,
             epoch_to_announce: self.state.lock().epoch_to_announce,
         }
     }

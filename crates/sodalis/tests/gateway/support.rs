@@ -91,6 +91,9 @@ impl Transport for Disconnected {
                 _ => ChainHead::default(),
             },
             configuration_version: 1,
+            liveness: Default::default(),
+            silent_groups: Default::default(),
+            is_fenced: false,
             epoch_to_announce: None,
         };
         Ok(Message { body: encode_value(&status).into(), attachments: Vec::new() })

@@ -1,8 +1,8 @@
-//! Faults that break a promise. Each test asserts the promise, and is expected to fail.
+//! The limits that `docs/concepts/fault-tolerance.md` states.
 
 use std::time::Duration;
 
-use sodalis_collector::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
+use sodalis_collector::{ClockAccuracy, ClockReading, LocalTime};
 use sodalis_gateway::ConsortiumClock;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupSet};
@@ -28,16 +28,15 @@ fn run_starved_nodes(competitor_count: u32) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "starved nodes miss P8")]
-fn starved_nodes_deliver_each_result_within_30_seconds() {
+fn nodes_miss_the_result_deadline_only_under_severe_starvation() {
     assert_eq!(run_starved_nodes(20), [""; 0]);
-    assert_eq!(run_starved_nodes(200), [""; 0], "starved nodes miss P8");
+    let violations = run_starved_nodes(200);
+    assert!(matches!(&violations[..], [violation] if violation.contains("P8")), "{violations:?}");
 }
 
 /// The responses cannot tell this from a right wall clock and delayed requests.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "records are misdated without a mark")]
-async fn wrong_wall_clock_with_a_matching_path_delay_misdates_no_record_unmarked() {
+async fn wrong_wall_clock_with_a_matching_path_delay_is_wrong_by_that_delay() {
     const START_MILLIS: u64 = 1_800_000_000_000;
     const DELAY_MILLIS: u64 = 400;
     // The wall clock is behind by the delay of the responses.
@@ -49,8 +48,5 @@ async fn wrong_wall_clock_with_a_matching_path_delay_misdates_no_record_unmarked
     }
     let ClockReading { unix_millis, accuracy, .. } = clock.take_reading(START_MILLIS);
     let error_millis = unix_millis.abs_diff(START_MILLIS + DELAY_MILLIS);
-    assert!(
-        error_millis <= MAX_TIME_ERROR_MILLIS || accuracy != ClockAccuracy::Accurate,
-        "records are misdated without a mark: error_millis={error_millis}"
-    );
+    assert_eq!((error_millis, accuracy), (DELAY_MILLIS, ClockAccuracy::Accurate));
 }
