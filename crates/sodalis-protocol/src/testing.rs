@@ -6,7 +6,9 @@ use std::sync::Arc;
 use sodalis_sketch::LayoutParameters;
 
 use crate::acceptance::{Acceptance, AcceptanceCertificate};
-use crate::agreement::{AgreementRecord, Certificate, Instance, Subject, Value};
+use crate::agreement::{
+    AgreementRecord, Certificate, Commit, Instance, Subject, Value, ViewStatement,
+};
 use crate::config::{GroupConfiguration, LayoutKey, MemberConfiguration, SignedConfiguration};
 use crate::epoch::{GroupState, Record, Roster, RosterNode};
 use crate::ledger::{
@@ -14,7 +16,8 @@ use crate::ledger::{
     compute_entry_hash,
 };
 use crate::{
-    Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Name, Party, PerGroup, SigningKey,
+    Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Name, Party, PerGroup, Signed,
+    SigningKey, Statement,
 };
 
 /// A deterministic consortium with the minimal layout and no certificate authorities.
@@ -106,14 +109,36 @@ impl TestConsortium {
         (member, submission_id, gap): Contribution<'_>,
     ) -> Arc<AcceptanceCertificate> {
         let acceptances = PerGroup::from_fn(self.consortium.get_groups(), |group| {
-            let acceptance =
-                Acceptance { epoch, group, member: member.clone(), submission_id, gap };
-            let keyring = Self::get_keyring(&Party::Group(group));
-            keyring.sign_statement(acceptance, &self.consortium).expect("the key is configured")
+            self.sign_statement(Acceptance {
+                epoch,
+                group,
+                member: member.clone(),
+                submission_id,
+                gap,
+            })
         });
         let certificate =
             AcceptanceCertificate::from_acceptances(acceptances.iter_values(), &self.consortium);
         Arc::new(certificate.expect("all groups are a quorum"))
+    }
+
+    /// Makes `manifest` the decided and admitted one in `state`.
+    pub fn decide_manifest(&self, state: &mut GroupState, manifest: Arc<Manifest>) {
+        let (epoch, value) = (manifest.epoch, Value::Manifest(manifest.compute_hash()));
+        let instance = Instance { epoch, subject: Subject::Manifest };
+        let signatures = BTreeMap::from_iter(GroupSet::THREE.into_iter().map(|group| {
+            let commit = ViewStatement { instance, group, view: 0, phase: Commit(value) };
+            (group, self.sign_statement(commit).signature)
+        }));
+        let record = AgreementRecord::Decide(Certificate { view: 0, value, signatures });
+        state.apply_record(Record::AddManifest(manifest));
+        state.apply_record(Record::Agree { instance, record });
+        state.apply_record(Record::Admit { epoch });
+    }
+
+    pub fn sign_statement<T: Statement>(&self, statement: T) -> Signed<T> {
+        let keyring = Self::get_keyring(&statement.get_signer());
+        keyring.sign_statement(statement, &self.consortium).expect("the key is configured")
     }
 
     /// Returns a valid entry that follows `head`.
@@ -137,18 +162,6 @@ impl TestConsortium {
         }
         Entry { epoch, previous_hash, outcome, hash, signatures, votes }
     }
-}
-
-/// Makes `manifest` the decided and admitted one in `state`. Its certificate has no signatures.
-pub fn decide_manifest(state: &mut GroupState, manifest: Arc<Manifest>) {
-    let (epoch, value) = (manifest.epoch, Value::Manifest(manifest.compute_hash()));
-    let record = AgreementRecord::Decide(Certificate { view: 0, value, signatures: [].into() });
-    state.apply_record(Record::AddManifest(manifest));
-    state.apply_record(Record::Agree {
-        instance: Instance { epoch, subject: Subject::Manifest },
-        record,
-    });
-    state.apply_record(Record::Admit { epoch });
 }
 
 /// Returns a roster of nodes `n0`, `n1` and so on, of which the first three are voters.

@@ -55,8 +55,8 @@ fn different_seals_wait_for_timeouts_only_if_an_absent_group_is_not_silent() {
         assert_eq!(groups[0].state.find_decided_manifest(FIRST).unwrap().contributors.len(), 20);
         round_count
     };
-    assert_eq!([count_rounds(false, false), count_rounds(true, true)], [5, 5]);
-    assert_eq!(count_rounds(true, false), 5 + 5 + 11);
+    assert_eq!([count_rounds(false, false), count_rounds(true, true)], [6, 6]);
+    assert_eq!(count_rounds(true, false), 6 + 11);
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn abort_of_one_of_four_groups_fails_nothing_and_that_of_two_fails_the_epoch() {
 #[test]
 fn certificate_or_proposal_that_is_too_small_repeated_or_replayed_is_rejected() {
     let (mut groups, unix_millis) = create_sealed_groups([17, 18, 19, 20]);
-    exchange_statement_sets(&mut groups, 4, unix_millis);
+    exchange_statement_sets(&mut groups, 5, unix_millis);
     let receive_set = |statement_set: &StatementSet| {
         Group::with_groups(GroupId::A, GroupSet::FOUR)
             .receive_statement_set(GroupId::B, statement_set)

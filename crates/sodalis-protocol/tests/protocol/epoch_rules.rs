@@ -8,9 +8,8 @@ use sodalis_protocol::epoch::{
     TimelineRecorder,
 };
 use sodalis_protocol::ledger::{AbortReason, Status};
-use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::submission::Verdict;
-use sodalis_protocol::testing::{TestConsortium, decide_manifest};
+use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey};
 
 use crate::group::{
@@ -165,9 +164,9 @@ fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
     let node =
         RosterNode { name, address, is_voter: true, live_since: Some(FIRST), slow_resource: None };
     let roster = Roster::default().create_successor(vec![node], 1, 0);
-    let manifest = TestConsortium::new(20).create_manifest(SECOND);
+    let keys = TestConsortium::new(20);
     group.state.apply_record(Record::SetRoster { group: GroupId::A, roster });
-    decide_manifest(&mut group.state, manifest);
+    keys.decide_manifest(&mut group.state, keys.create_manifest(SECOND));
     group.state.apply_record(Record::Vote { epoch: SECOND, vote: LocalVote::Withhold });
     let version = group.consortium.get_latest().create_successor(SECOND);
     let consortium = Arc::make_mut(&mut group.consortium);

@@ -133,7 +133,7 @@ fn abstention_ends_the_wait_for_one_epoch_and_removes_no_submission() {
     abstain(&mut group, SECOND, 1);
     abstain(&mut group, SECOND, 19);
     assert_eq!(seal_epoch(&mut group, SECOND, 0..0), 0);
-    assert_eq!(group.state.find_accepted(SECOND).unwrap().len(), 19);
+    assert_eq!(group.sign_state().epochs[&SECOND].find_seal().unwrap().contributors.len(), 19);
     group.certify_members(FIRST + 2, 0..19);
     assert_eq!(find_seal_offset(&group, FIRST + 2), 3_000);
 }

@@ -80,6 +80,7 @@ const OUTCOME: Scenario = Scenario {
     has_timeouts: true,
     ..MANIFEST
 };
+const TWO_EPOCHS: Scenario = Scenario { epoch_count: 2, max_view: 0, ..OUTCOME };
 const HEALTHY_MEMBER: Scenario = Scenario { member: Member::Healthy, ..MANIFEST };
 
 /// Among three groups, a second manifest needs the restart of both honest ones.
@@ -113,12 +114,14 @@ fn groups_decide_one_manifest_of_certified_submissions() {
 
 #[test]
 fn faulty_group_cannot_exclude_a_healthy_member() {
-    SIZES.into_iter().for_each(|groups| check_scenario(Scenario { groups, ..HEALTHY_MEMBER }));
+    check_scenario(Scenario { groups: GroupSet::THREE, ..HEALTHY_MEMBER });
+    check_scenario(Scenario { max_view: 0, ..HEALTHY_MEMBER });
 }
 
 #[test]
 fn groups_decide_one_genuine_outcome() {
-    SIZES.into_iter().for_each(|groups| check_scenario(Scenario { groups, ..OUTCOME }));
+    check_scenario(Scenario { groups: GroupSet::THREE, ..OUTCOME });
+    check_scenario(Scenario { max_view: 0, ..OUTCOME });
 }
 
 #[test]
@@ -133,9 +136,7 @@ fn restart_from_old_disks_decides_no_second_manifest() {
 
 #[test]
 fn two_epochs_keep_one_chain() {
-    let scenario = Scenario { epoch_count: 2, max_view: 0, ..OUTCOME };
-    check_scenario(Scenario { groups: GroupSet::THREE, ..scenario });
-    check_scenario(Scenario { has_timeouts: false, ..scenario });
+    check_scenario(Scenario { groups: GroupSet::THREE, ..TWO_EPOCHS });
 }
 
 #[test]
@@ -209,9 +210,14 @@ fn many_random_walks_are_safe_and_can_finish() {
 
 #[test]
 #[ignore = "takes some CPU-minutes; see docs/internals/development.md"]
-fn three_views_are_safe() {
-    for groups in SIZES {
-        let faulty_group = Some(GroupId::C);
-        check_scenario(Scenario { groups, faulty_group, max_view: 2, ..MANIFEST });
-    }
+fn large_scenarios_are_safe() {
+    let three_views = Scenario {
+        groups: GroupSet::THREE,
+        faulty_group: Some(GroupId::C),
+        max_view: 2,
+        ..MANIFEST
+    };
+    [three_views, HEALTHY_MEMBER, OUTCOME, Scenario { has_timeouts: false, ..TWO_EPOCHS }]
+        .into_iter()
+        .for_each(check_scenario);
 }

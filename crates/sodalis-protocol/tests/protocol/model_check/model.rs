@@ -188,7 +188,8 @@ impl ProtocolModel {
             if !self.scenario.subjects.contains(&Subject::Manifest) {
                 let manifest =
                     self.manifests[&epoch].values().min_by_key(|it| it.contributors.len());
-                sodalis_protocol::testing::decide_manifest(&mut state, manifest.unwrap().clone());
+                let keys = TestConsortium { consortium: self.consortium.clone() };
+                keys.decide_manifest(&mut state, manifest.unwrap().clone());
             }
         }
         state
