@@ -1,7 +1,5 @@
 //! Root gates start as shards arrive, and nothing is verified or opened without an agreed manifest.
 
-mod known_bugs;
-
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
@@ -15,7 +13,9 @@ use sodalis_mpc::{
     Channel, ChannelError, InputEvent, MessageKind, MpcError, PartyIndex, ShardInput,
     evaluate_shard,
 };
-use sodalis_sketch::{Findings, Layout, LayoutParameters, Sketch, SplitShard, split_sketch};
+use sodalis_sketch::{
+    Findings, Layout, LayoutParameters, Sharing, Sketch, SplitShard, split_sketch,
+};
 
 use crate::support::{Consortium, draw_reports};
 
@@ -96,7 +96,7 @@ impl Fixture {
     fn new(min_reporters: usize, seed: u64) -> Self {
         let consortium = Consortium::with_spare_rows(min_reporters, seed);
         let sketches = consortium.build_sketches(&draw_reports(2 * MEMBER_COUNT, seed));
-        let split = |(member, sketch)| split_sketch(sketch, member % 3, &[0; 32]);
+        let split = |(member, sketch)| split_sketch(sketch, Sharing::new(3, member % 3), &[0; 32]);
         let shares = sketches.iter().enumerate().map(split).collect();
         Self { consortium, sketches, shares, tampering: None, other_layout: None }
     }
@@ -318,4 +318,19 @@ fn malformed_or_oversized_announcement_is_refused() {
             assert_eq!(error, MpcError::InvalidAnnouncement { peer: PartyIndex::ALL[2] });
         }
     }
+}
+
+#[test]
+fn member_that_uploads_twice_discards_the_early_gates_of_all_members() {
+    let [once, twice] = [0, MEMBER_COUNT].map(|first_upload_index| {
+        let [log, ..] = Fixture::new(3, 0).assert_findings(MEMBER_COUNT, |_, inputs| {
+            let mut arrivals = inputs[..MEMBER_COUNT].to_vec();
+            arrivals[0] = inputs[first_upload_index].clone();
+            schedule_batches(&arrivals, 3)
+        });
+        log.count_gate_bytes()
+    });
+    // The waste exceeds the member's own share of the gates, and at most doubles them.
+    let expected = once + once / MEMBER_COUNT + 1..=2 * once;
+    assert!(expected.contains(&twice), "expected {expected:?} gate bytes, found {twice}");
 }
