@@ -32,6 +32,6 @@ pub mod peer_api {
     pub use crate::control::{GetWallTime, PublishEntries};
     pub use crate::evaluation::{DeliverMessages, Hello, Nonce, SessionId, ShardId};
     pub use crate::ingest::{CheckShards, ForwardShard};
-    pub use crate::result::ReportFindings;
+    pub use crate::result::{GetVotedBody, ReportFindings};
     pub use crate::store::{FetchShares, ShardRecord, StoreCopy};
 }

@@ -100,11 +100,11 @@ pub fn choose_sharing(configuration: &Configuration, member: &Name, primaries: T
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// The shares are durable in the group, and the submission is in the group's seal.
+    /// The submission is in the decided manifest, and its shares or the result are durable in the group.
     Accepted,
-    /// The group sealed the epoch without a submission from this member.
+    /// The decided manifest has no submission from this member.
     Late,
-    /// The group accepted another submission from this member for this epoch.
+    /// The decided manifest has another submission from this member.
     Conflict,
 }
 

@@ -1,12 +1,14 @@
-//! Answers a gateway's polls with a submission's progress, and finally with a receipt.
+//! Answers a gateway's polls with a submission's progress, with the group's acceptance, and finally
+//! with a receipt. A poll also delivers the submission's certificate.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_net::timeouts::CATCH_UP_TIMEOUT;
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::acceptance::Acceptance;
-use sodalis_protocol::epoch::GroupState;
+use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
+use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::epoch::{GroupState, Record};
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::submission::{
     HeaderError, MAX_UPLOADS_PER_EPOCH, Receipt, SubmissionHeader, Verdict,
@@ -27,7 +29,7 @@ impl Ingest {
     pub(super) async fn serve_submit(
         self: Arc<Self>,
         caller: Caller,
-        Submit { header, certificate, has_acceptance, roster_generation, wait_millis, .. }: Submit,
+        Submit { header, certificate, has_shares, has_acceptance, roster_generation, wait_millis }: Submit,
     ) -> Result<SubmitResponse, CallError> {
         if caller.party != Party::Member(header.member.clone()) {
             let cause = format!("{} may not submit as {}", caller.party, header.member);
@@ -35,34 +37,52 @@ impl Ingest {
         }
         let (context, state) = (&self.context, self.context.get_current_state()?);
         let id = header.compute_digest(&context.get_consortium());
-        if let Some(answer) = self.find_answer(&state, &header, id, Phase::Receiving) {
+        let first_phase = has_shares.then_some(Phase::Receiving);
+        if let Some(answer) = self.find_answer(&state, &header, id, first_phase) {
             return self.create_response(&header, id, answer);
         }
         context.check_freshness()?;
-        let progress = self.start_acceptance(&state, &header, id)?;
+        // Once the outcome is decided, a contributor's poll only waits for the entry.
+        let awaits_entry = context.are_shares_obsolete(&state, header.epoch)
+            && state.find_verdict(header.epoch, &header.member, id) == Some(Verdict::Accepted);
+        let progress = match has_shares && !awaits_entry {
+            true => self.start_acceptance(&state, &header, id)?,
+            false => Arc::default(),
+        };
+        let mut wait_duration = Duration::from_millis(wait_millis).min(CATCH_UP_TIMEOUT);
+        let is_certified =
+            |state: &GroupState| state.is_certified(header.epoch, &header.member, id);
+        if let Some(certificate) = certificate
+            && !is_certified(&state)
+            && state.is_accepting(header.epoch)
+        {
+            self.check_epoch_window(&state, header.epoch)?;
+            self.commit_certificate(&header, id, certificate).await?;
+            // The caller advances a logical clock once every group has confirmed the certificate.
+            if context.get_consortium().get_latest().timing.clock == ClockKind::Logical {
+                wait_duration = Duration::ZERO;
+            }
+        }
 
         let (mut milestones, mut phases) =
             (self.milestones.watch_changes(), progress.phase.subscribe());
-        let wait_duration = Duration::from_millis(wait_millis).min(CATCH_UP_TIMEOUT);
         let mut expiry = std::pin::pin!(sleep(wait_duration));
-        let is_accepted = |state: &GroupState| {
-            state.find_verdict(header.epoch, &header.member, id) == Some(Verdict::Accepted)
-        };
         loop {
             let (phase, state) = (*phases.borrow_and_update(), context.replica.get_state());
-            if let Some(answer) = self.find_answer(&state, &header, id, phase) {
+            if let Some(answer) = self.find_answer(&state, &header, id, has_shares.then_some(phase))
+            {
                 return self.create_response(&header, id, answer);
             }
             let roster = state.get_roster(context.group);
             let roster = (roster.generation > roster_generation).then(|| roster.clone());
-            let is_accepted = is_accepted(&state);
-            let has_new_acceptance = is_accepted && !has_acceptance;
+            let has_new_acceptance =
+                !has_acceptance && state.is_accepted(header.epoch, &header.member, id);
             if roster.is_some() || expiry.is_elapsed() || has_new_acceptance {
                 return Ok(SubmitResponse::Pending {
                     acceptance: has_new_acceptance
                         .then(|| self.sign_acceptance(&header, id))
                         .transpose()?,
-                    is_certified: certificate.is_some() && is_accepted,
+                    is_certified: is_certified(&state),
                     missing_shards: std::mem::take(&mut *progress.missing_shards.lock()),
                     roster,
                 });
@@ -74,6 +94,25 @@ impl Ingest {
                 Ok(()) = phases.changed() => {}
             }
         }
+    }
+
+    /// Only this node verifies `certificate`. The rest of the group trusts the log.
+    async fn commit_certificate(
+        &self,
+        header: &SubmissionHeader,
+        id: Digest,
+        certificate: Arc<AcceptanceCertificate>,
+    ) -> Result<(), CallError> {
+        let AcceptanceCertificate { epoch, ref member, submission_id, .. } = *certificate;
+        if (epoch, member, submission_id) != (header.epoch, &header.member, id) {
+            return Err(CallError::Invalid(format!(
+                "the certificate is for submission {submission_id} of {member} in epoch {epoch}, \
+                 and not for the header's submission {id}"
+            )));
+        }
+        let is_timely = self.context.is_before_seal_deadline(epoch);
+        self.context.verify_certificate(certificate.clone()).await?;
+        self.context.commit_record(Record::Certify { certificate, is_timely }).await.map(drop)
     }
 
     /// Returns the progress of submission `id`, and starts its task unless that is running.
@@ -116,34 +155,30 @@ impl Ingest {
         Ok(progress)
     }
 
-    /// An acceptance is signed only once the loss of any one node cannot lose the submission: its
-    /// shards have their durable copies, or a final entry counts it.
+    /// A contributor gets its receipt only once the loss of any one node cannot lose the submission:
+    /// its shards, or the final result, have their durable copies. There is no `phase` without an upload.
     fn find_answer(
         &self,
         state: &GroupState,
         header: &SubmissionHeader,
         id: Digest,
-        phase: Phase,
+        phase: Option<Phase>,
     ) -> Option<Answer> {
-        let (epoch, member) = (header.epoch, &header.member);
-        let Some(verdict) = state.find_verdict(epoch, member, id) else {
-            return state.is_sealed(epoch).then_some(Answer::Expired);
-        };
-        let find_counted_id = || {
-            let manifest = state.get_final_epochs().get(&epoch)?.entry.outcome.get_manifest()?;
-            manifest.contributors.get(member).copied()
-        };
-        match verdict {
-            Verdict::Accepted if phase < Phase::Durable && find_counted_id() != Some(id) => {
-                state.are_shares_obsolete(epoch).then_some(Answer::Expired)
+        let (context, epoch) = (&self.context, header.epoch);
+        match (state.find_verdict(epoch, &header.member, id), state.get_final_epochs().get(&epoch))
+        {
+            (Some(Verdict::Accepted), None) if phase != Some(Phase::Durable) => None,
+            (Some(Verdict::Accepted), Some(last)) if last.lacks_body => {
+                let timing = context.get_consortium().get_configuration(epoch).timing;
+                let elapsed = context.compute_time_since_close(epoch).ok()?;
+                (elapsed >= Duration::from_millis(timing.vote_deadline_ms))
+                    .then_some(Answer::Expired)
             }
+            (Some(Verdict::Accepted), _) => Some(Answer::Receipt(Verdict::Accepted)),
             // The refusal would end an upload whose completion restores the wait for its member.
-            Verdict::Late
-                if phase < Phase::Committed && self.context.is_before_seal_deadline(epoch) =>
-            {
-                None
-            }
-            _ => Some(Answer::Receipt(verdict)),
+            _ if phase == Some(Phase::Receiving) && context.is_before_seal_deadline(epoch) => None,
+            (Some(refusal), _) => Some(Answer::Receipt(refusal)),
+            (None, _) => state.are_shares_obsolete(epoch).then_some(Answer::Expired),
         }
     }
 

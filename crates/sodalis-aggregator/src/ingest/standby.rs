@@ -82,10 +82,10 @@ impl Ingest {
     }
 
     /// Returns the other live nodes in the order in which they take `shard`. Returns none after the
-    /// seal, when no `Accept` depends on a copy.
+    /// manifest, when no `Accept` depends on a copy.
     fn rank_standbys(&self, state: &GroupState, shard: &CheckedShard) -> Vec<RosterNode> {
         let (context, epoch) = (&self.context, shard.metadata.epoch);
-        if state.is_sealed(epoch) {
+        if !state.is_accepting(epoch) {
             return Vec::new();
         }
         let (roster, shares) =

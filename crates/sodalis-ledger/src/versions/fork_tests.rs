@@ -116,10 +116,8 @@ async fn node_takes_no_version_from_one_group_while_an_epoch_may_get_a_result_wi
         let (store, ledger, _directory) = restart_process(NODE, first, first).await;
         fill_ledger(&ledger, first, epoch).await;
         let mut state = GroupState::new(ledger.get_head());
-        [Record::Seal { epoch }, Record::Manifest(keys.create_manifest(epoch))]
-            .into_iter()
-            .chain(vote.map(|vote| Record::Vote { epoch, vote }))
-            .for_each(|record| state.apply_record(record));
+        keys.decide_manifest(&mut state, keys.create_manifest(epoch));
+        vote.into_iter().for_each(|vote| state.apply_record(Record::Vote { epoch, vote }));
         ledger.observe_group_state(move || state.clone());
         let offered =
             store.offer_versions(second.get_versions(), Source::OtherGroup, &ledger).await;

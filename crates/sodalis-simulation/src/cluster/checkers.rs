@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use sodalis_protocol::agreement::Instance;
 use sodalis_protocol::ledger::{ChainHead, Status};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
@@ -39,11 +40,12 @@ fn check_acknowledged_submissions(history: &History, _: &Consortium) -> Result<(
         return Err(format!("epoch {epoch}: group {group} gave {member} two different receipts"));
     }
     for ((epoch, member, group), verdicts) in &history.verdicts.0 {
-        for seal in history.seals.get_values(&(*epoch, *group)) {
-            let is_consistent = seal.contains_key(member) == (verdicts[0] == Verdict::Accepted);
+        for contributors in history.manifests.get_values(epoch) {
+            let is_consistent =
+                contributors.contains_key(member) == (verdicts[0] == Verdict::Accepted);
             ensure!(
                 is_consistent,
-                "epoch {epoch}: the seal of group {group} contradicts its receipt for {member}"
+                "epoch {epoch}: the receipt of group {group} for {member} contradicts the manifest"
             );
         }
     }
@@ -153,11 +155,18 @@ fn check_withholding(history: &History, _: &Consortium) -> Result<(), String> {
 
 /// Each epoch has one entry and one computed result, and each group makes each statement once.
 fn check_uniqueness(history: &History, _: &Consortium) -> Result<(), String> {
-    let conflicts = [
-        ("seals", history.seals.find_conflict()),
-        ("votes", history.votes.find_conflict()),
-        ("entries", history.approvals.find_conflict()),
-    ];
+    if let Some(epoch) = history.manifests.find_conflict() {
+        return Err(format!("epoch {epoch}: two manifests were decided"));
+    }
+    for (verb, statements) in [("prepared", &history.prepares), ("committed", &history.commits)] {
+        if let Some((Instance { epoch, subject }, view, group)) = statements.find_conflict() {
+            return Err(format!(
+                "epoch {epoch}: group {group} {verb} two values in view {view} of {subject:?}"
+            ));
+        }
+    }
+    let conflicts =
+        [("votes", history.votes.find_conflict()), ("entries", history.approvals.find_conflict())];
     for (statements, conflict) in conflicts {
         if let Some((epoch, group)) = conflict {
             return Err(format!("epoch {epoch}: group {group} signed two {statements}"));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sodalis_ledger::StoreBody;
 use sodalis_net::Message;
+use sodalis_protocol::agreement::{Instance, Value, View};
 use sodalis_protocol::epoch::StatementSet;
 use sodalis_protocol::ledger::{AbortReason, Contributors, Decision, Entry, compute_body_hash};
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
@@ -63,7 +64,11 @@ pub struct History {
     pub submissions: Variants<(Epoch, Name), Digest>,
     /// The verdicts of the receipts, by epoch, member and group.
     pub verdicts: Variants<(Epoch, Name, GroupId), Verdict>,
-    pub seals: Variants<(Epoch, GroupId), Contributors>,
+    /// Those of view 0 are the seals and the votes.
+    pub prepares: Variants<(Instance, View, GroupId), Value>,
+    pub commits: Variants<(Instance, View, GroupId), Value>,
+    /// The contributors of the manifests that any group has decided.
+    pub manifests: Variants<Epoch, Contributors>,
     pub votes: Variants<(Epoch, GroupId), Decision>,
     /// The epochs that a group has voted to abort for lost shares.
     pub share_losses: BTreeMap<Epoch, ShareLoss>,
@@ -111,8 +116,23 @@ impl History {
 
     fn record_statement_set(&mut self, statement_set: &StatementSet, unix_millis: u64) {
         for (&epoch, statements) in &statement_set.epochs {
-            if let Some(seal) = &statements.seal {
-                self.seals.insert_value((epoch, seal.group), &seal.accepted);
+            for instance in [&statements.manifest, &statements.outcome] {
+                for prepare in instance.input.iter().chain(&instance.prepare) {
+                    let key = (prepare.instance, prepare.view, prepare.group);
+                    self.prepares.insert_value(key, &prepare.phase.0);
+                }
+                if let Some(commit) = &instance.commit {
+                    self.commits.insert_value(
+                        (commit.instance, commit.view, commit.group),
+                        &commit.phase.0,
+                    );
+                }
+            }
+            if let Some(decision) = &statements.manifest.decision
+                && let Some(hash) = decision.value.get_manifest_hash()
+                && let Some(manifest) = statements.manifests.get(&hash)
+            {
+                self.manifests.insert_value(epoch, &manifest.contributors);
             }
             if let Some(vote) = &statements.vote {
                 self.votes.insert_value((epoch, vote.group), &vote.decision);

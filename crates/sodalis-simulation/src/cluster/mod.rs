@@ -335,20 +335,18 @@ impl Cluster {
     /// Until its acknowledgement, a submission is only in memory and at its gateway. Its loss breaks P1
     /// unless both a node and that gateway had a fault. It never excuses a failed healthy epoch.
     fn classify_share_losses(&self) {
-        let History { share_losses, seals, .. } = &mut *self.shared.history.lock();
+        let History { share_losses, manifests, .. } = &mut *self.shared.history.lock();
         for (&epoch, loss) in share_losses {
             let period = self.shared.consortium.get_close_millis(epoch)..loss.unix_millis;
-            let is_sealed = |member: &Name| {
-                let mut seals =
-                    self.groups.into_iter().flat_map(|group| seals.get_values(&(epoch, group)));
-                seals.any(|seal| seal.contains_key(member))
+            let is_contributor = |member: &Name| {
+                manifests.get_values(&epoch).iter().any(|manifest| manifest.contains_key(member))
             };
             let mut nodes = self.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);
             loss.is_permitted = nodes.any(|node| node.had_fault_during(&period))
                 && self.gateways.iter().any(|gateway| {
                     let member = &gateway.identity.name;
                     gateway.had_fault_during(&period)
-                        && is_sealed(member)
+                        && is_contributor(member)
                         && !loss.acknowledged_members.contains(member)
                 });
             self.world.count_event("epochs with lost shares");

@@ -91,7 +91,7 @@ fn header_is_not_accepted_on_the_shards_of_another_submission() {
             panic!("{response:?}")
         };
         assert_eq!(missing_shards, (0..submission.components.len()).collect());
-        assert!(cluster.get_state(A).find_accepted(EPOCH).is_none_or(|it| it.is_empty()));
+        assert!(cluster.get_state(A).get_open_epochs().values().all(|it| it.accepted.is_empty()));
     });
 }
 

@@ -127,10 +127,10 @@ fn different_submissions_count_at_most_once() {
     let [first, second] = [(); 2].map(|()| create_probing_submission(&stepped));
     stepped.upload_to_groups(&first, &[A, B]);
     stepped.upload_to_groups(&second, &[C]);
+    publish_with_one_vote(&mut stepped, first);
     let record = stepped.get_extra_member().upload_submission(&second);
     assert_eq!(record.get_state(), SubmissionState::Refused);
     assert_eq!([A, B].map(|group| record.receipts[&group].verdict), [Verdict::Conflict; 2]);
-    publish_with_one_vote(&mut stepped, first);
 }
 
 #[test]

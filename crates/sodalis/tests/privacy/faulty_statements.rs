@@ -10,7 +10,8 @@ use sodalis_ledger::{BodyOffer, EntryBatch, fetch_entries};
 use sodalis_mpc::MessageKind;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::{A, B, C};
-use sodalis_protocol::epoch::{EpochStatements, Seal, StatementSet};
+use sodalis_protocol::agreement::{Instance, Prepare, Subject, Value, ViewStatement};
+use sodalis_protocol::epoch::{EpochStatements, StatementSet};
 use sodalis_protocol::ledger::{
     AbortReason, Contributors, Decision, Entry, EntryApproval, Manifest, Outcome, Status, Vote,
     compute_entry_hash,
@@ -36,9 +37,13 @@ fn alter_seal(
     alter: impl Fn(GroupId, &mut Contributors) + Send + 'static,
 ) {
     group.alter_statements(epoch, move |recipient, statements, signer| {
-        if let Some(mut seal) = statements.seal.take() {
-            alter(recipient, &mut seal.statement.accepted);
-            statements.seal = Some(signer.sign_statement(seal.statement));
+        if let Some(mut seal) = statements.find_seal().cloned()
+            && let Some(input) = &mut statements.manifest.input
+        {
+            alter(recipient, &mut Arc::make_mut(&mut seal).contributors);
+            let phase = Prepare(Value::Manifest(seal.compute_hash()));
+            *input = signer.sign_statement(ViewStatement { phase, ..input.statement });
+            statements.manifests.insert(seal.compute_hash(), seal);
         }
     });
 }
@@ -124,9 +129,9 @@ fn a_seal_cannot_add_a_member() {
 fn different_manifests_are_never_evaluated() {
     let (mut stepped, group) = start_with_faulty_group();
 
-    // Only group a finds m07 in two seals. Group c confirms to each group its own manifest.
+    // Group b lacks the certificate of m07, and group c shows it a seal without that member.
     let epoch = stepped.epoch;
-    let submissions = stepped.submit_honest_reports();
+    let mut submissions = stepped.submit_honest_reports();
     let extra = stepped.get_extra_member().create_submission(epoch, &[TWO_REPORTER_HOST]);
     stepped.upload_to_groups(&extra, &[A, C]);
     alter_seal(&group, epoch, |recipient, accepted| {
@@ -134,16 +139,8 @@ fn different_manifests_are_never_evaluated() {
             accepted.pop_last();
         }
     });
-    let hash_of_b = stepped.create_manifest(&submissions).compute_hash();
-    alter_announced_manifest(&group, move |recipient, shard, digest| {
-        let ids = submissions.iter().flat_map(|sent| sent.header.shard_ids[shard].0);
-        if *recipient == Party::Group(B) {
-            *digest = blake3::keyed_hash(&hash_of_b.0, &Vec::from_iter(ids)).into();
-        }
-    });
-    group.withhold_vote(epoch);
-    stepped.fail_epoch(AbortReason::Disagreement);
-    assert_nothing_opened(&group, epoch);
+    submissions.push(extra);
+    assert_published(&stepped.finish_epoch(), &submissions, &[TWO_REPORTER_HOST]);
     group.remove_faults();
 
     let epoch = stepped.epoch;
@@ -169,19 +166,27 @@ fn an_altered_vote_yields_one_entry_at_every_node() {
         let epoch = stepped.epoch;
         let entry_hash = compute_entry_hash(epoch, stepped.previous_hash, &Outcome::Failed);
         group.alter_statements(epoch, move |recipient, statements, signer| {
-            if statements.vote.is_some() && recipients.contains(&recipient) {
+            if let Some(input) = &mut statements.outcome.input
+                && recipients.contains(&recipient)
+            {
+                let phase = Prepare(match decision {
+                    Decision::Commit(manifest_hash) => {
+                        Value::Result { manifest_hash, body_hash: None }
+                    }
+                    Decision::Abort(_) => Value::Failure,
+                });
+                *input = signer.sign_statement(ViewStatement { phase, ..input.statement });
                 let approval = EntryApproval { epoch, group: C, entry_hash };
                 statements.vote = Some(signer.sign_statement(Vote { epoch, group: C, decision }));
                 statements.approval = Some(signer.sign_statement(approval));
-                statements.relayed_votes.clear();
             }
         });
         let submissions = stepped.submit_honest_reports();
 
         let result = stepped.finish_epoch();
 
-        // Group b may relay the true vote to group a before the altered one arrives.
-        if result.status == Status::Published && recipients == [A] {
+        // Both outcomes are valid once groups a and b have voted for the result.
+        if result.status == Status::Published {
             assert_published(&result, &submissions, &[]);
         } else {
             assert_eq!((result.status, result.reason), (Status::Failed, Some(reason)));
@@ -202,14 +207,20 @@ fn a_statement_without_a_valid_signature_is_refused() {
     let (epoch, signer) = (stepped.epoch, &group.signer);
     let vote = Vote { epoch, group: C, decision: Decision::Abort(AbortReason::Timeout) };
     let signature = signer.sign_statement(vote).signature;
-    let seal = Seal { epoch, group: C, accepted: Contributors::new(), gaps: [].into() };
+    let instance = Instance { epoch, subject: Subject::Manifest };
+    let seal = ViewStatement {
+        instance,
+        group: C,
+        view: 0,
+        phase: Prepare(Value::Manifest(Digest::default())),
+    };
     let approval = EntryApproval { epoch, group: C, entry_hash: Digest::default() };
     let other_vote = Vote { decision: Decision::Commit(Digest::default()), ..vote };
     let mut forgeries: [EpochStatements; 5] = Default::default();
-    forgeries[0].seal = Some(Signed { statement: seal, signature });
+    forgeries[0].manifest.input = Some(Signed { statement: seal, signature });
     forgeries[1].vote = Some(Signed { statement: other_vote, signature });
     forgeries[2].approval = Some(Signed { statement: approval, signature });
-    forgeries[3].relayed_votes = vec![Signed { statement: Vote { group: A, ..vote }, signature }];
+    forgeries[3].failure_votes = vec![Signed { statement: Vote { group: A, ..vote }, signature }];
     // A valid vote, replayed from another epoch.
     forgeries[4].vote = Some(signer.sign_statement(Vote { epoch: epoch + 1, ..vote }));
 

@@ -53,7 +53,7 @@ pub struct World {
 pub enum Step {
     AdvanceTime,
     UploadShares(GroupId),
-    Commit(GroupId, Box<Record>),
+    Commit(GroupId, Record),
     /// All voters start from disks that are older than the epochs.
     Restart(GroupId),
     Plan(GroupId, PlannerInput),
@@ -210,10 +210,7 @@ impl ProtocolModel {
             {
                 is_delivered &=
                     group.state.is_certified(certificate.epoch, &certificate.member, ID);
-                steps.push(Step::Commit(
-                    id,
-                    Record::Certify { certificate, is_timely: true }.into(),
-                ));
+                steps.push(Step::Commit(id, Record::Certify { certificate, is_timely: true }));
             }
         }
         // A healthy member reaches the two honest primaries before the seal deadline. Its upload to the
@@ -245,7 +242,7 @@ impl ProtocolModel {
             let abort =
                 self.scenario.has_timeouts.then_some(LocalVote::Abort(AbortReason::Timeout));
             let votes = result.into_iter().chain(abort);
-            steps.extend(votes.map(|vote| Step::Commit(id, Record::Vote { epoch, vote }.into())));
+            steps.extend(votes.map(|vote| Step::Commit(id, Record::Vote { epoch, vote })));
         }
         let mut add_plan = |honest_senders, faulty_message, has_timer_expired| {
             steps.push(Step::Plan(
@@ -429,7 +426,7 @@ impl Model for ProtocolModel {
                 self.sign_state(world, id, state)
             }
             Step::Commit(id, record) => {
-                self.sign_state(world, id, world.groups[&id].apply_records([*record]))
+                self.sign_state(world, id, world.groups[&id].apply_records([record]))
             }
             Step::Restart(id) => {
                 restart_count += 1;
