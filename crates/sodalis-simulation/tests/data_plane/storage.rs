@@ -75,7 +75,16 @@ fn one_durable_copy_gets_no_receipt() {
         block_method(&cluster, StoreCopy::METHOD);
         let mut upload = cluster.start_upload(&cluster.create_submission(0, EPOCH), &[A]);
         assert!(timeout(Duration::from_secs(2), &mut upload).await.is_err());
-        assert_eq!(cluster.get_state(A).find_accepted(EPOCH).unwrap().len(), 1);
+        assert_eq!(
+            cluster
+                .get_state(A)
+                .get_open_epochs()
+                .get(&EPOCH)
+                .map(|open| &open.accepted)
+                .unwrap()
+                .len(),
+            1
+        );
         assert_eq!(upload.await.unwrap(), [], "the final entry does not count the submission");
     });
 }
