@@ -10,8 +10,10 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} does not answer Prometheus" }
       - alert: SodalisResultOld
+        # The age is taken at the scrape, so it does not depend on the scrape interval.
         expr: >
-          time() - sodalis_gateway_last_result_timestamp_seconds > 60
+          timestamp(sodalis_gateway_last_result_timestamp_seconds)
+          - sodalis_gateway_last_result_timestamp_seconds > 60
           or sodalis_group_result_age_seconds > 60
         for: 1m
         labels: { severity: critical }

@@ -194,7 +194,10 @@ impl Gateway {
         for group in groups {
             health[group].is_silent = silent_groups.contains(&group);
             health[group].is_spare = spare == Some(group);
+            self.uploader
+                .set_reachable(group, health[group].is_reachable && !health[group].is_silent);
         }
+        self.uploader.set_spare(spare);
     }
 
     fn record_failure(&self, group: GroupId, error: &CallError, has_tried_all: bool) {

@@ -66,6 +66,13 @@ impl NodeContext {
                 "this node is slow ({resource}), and has no shards until its probes recover"
             )));
         }
+        let next_epoch = state.get_head().next_epoch;
+        if state.get_fence().covers(next_epoch) {
+            return Err(CallError::Unavailable(format!(
+                "the group has restarted, and is fenced for epoch {next_epoch}{}",
+                self.describe_missing_groups()
+            )));
+        }
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
         let mut unknown_groups = self.list_other_groups().into_iter().filter(is_unknown);
         let groups = self.get_consortium().get_groups();

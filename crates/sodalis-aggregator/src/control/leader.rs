@@ -33,12 +33,13 @@ pub async fn lead_group(
 ) {
     let mut status = context.replica.watch_status();
     while status.wait_for(|status| status.is_leader).await.is_ok() {
+        let term = status.borrow().term;
         tracing::info!("leading group {}", context.group);
         let statement_set = watch::Sender::new(StatementSet::default());
         let (refill, conflicts) = (LedgerRefill::default(), Mutex::default());
         tokio::select! {
             biased;
-            _ = status.wait_for(|status| !status.is_leader) => {}
+            _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             () = hand_over_if_unusable(&context) => {}
             () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
             () = adopt_stored_entries(&context) => {}
@@ -142,12 +143,12 @@ async fn propose_records(
                 .max_by_key(|roster| roster.generation)
                 .or_else(|| committed.plan_successor(&observations, &consortium, roster_millis))
                 .or_else(|| {
-                    committed.renew_after_restart(fence.get_confirmed_millis(), roster_millis)
+                    committed.renew_after_restart(fence.get_restart_millis(), roster_millis)
                 });
             roster.iter().for_each(|roster| log_node_changes(committed, roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
-            records.extend(plan_fence_end(context, &state, limited_millis));
+            records.extend(plan_fence_end(context, &state, limited_millis, now));
             let planner = Planner {
                 group: context.group,
                 consortium: &consortium,
