@@ -53,10 +53,12 @@ impl Timeouts {
         self.election / 4
     }
 
-    /// Returns how long a follower waits for its leader. The part beyond `election` covers the other
-    /// voters' later receipt of the last heartbeat, and separates the candidates.
-    pub(crate) fn draw_silence_timeout(&self, random: u64) -> Duration {
-        self.election * (1_025 + (random % 76) as u32) / 1_000
+    /// Returns how long the follower at `index` waits for its leader. The part beyond `election` covers
+    /// the other voters' later receipt of the last heartbeat. It also keeps the candidates apart,
+    /// because two that start within a round trip can depose each other.
+    pub(crate) fn compute_silence_timeout(&self, index: usize, follower_count: usize) -> Duration {
+        let offset_permille = 75 * index / follower_count.saturating_sub(1).max(1);
+        self.election * (1_025 + offset_permille as u32) / 1_000
     }
 
     /// Returns how long the follower at `index` waits for another to succeed a leader that is gone.

@@ -19,6 +19,7 @@ use crate::messages::Command;
 use crate::node::Node;
 use crate::recovery::recover_node;
 use crate::storage::{LogStore, StateStore};
+use crate::succession::list_followers;
 use crate::types::{LogId, Membership, NodeId, Raft, RaftTypes, SeededRuntime};
 use crate::{GroupNode, ReplicaStatus, StateMachine};
 
@@ -172,7 +173,9 @@ impl<S: StateMachine> RaftInstance<S> {
                 && status.leader.as_ref().is_some_and(|leader| *leader != node.config.name)
         };
         while statuses.wait_for(is_follower).await.is_ok() {
-            let timeout = timeouts.draw_silence_timeout(node.host.generate_public_random());
+            let followers = list_followers(node, &self.get_vote());
+            let index = followers.iter().take_while(|it| it.name < node.config.name).count();
+            let timeout = timeouts.compute_silence_timeout(index, followers.len());
             let contact = find_last_contact();
             sleep(timeout.saturating_sub(contact.map(|time| time.elapsed()).unwrap_or_default()))
                 .await;

@@ -19,7 +19,7 @@ fn create_lease_revocation(vote: &Vote) -> TransferLeaderRequest<RaftTypes> {
     TransferLeaderRequest::new(vote.clone(), vote.leader_id.node_id().clone(), None)
 }
 
-fn list_followers<S: StateMachine>(node: &Node<S>, vote: &Vote) -> Vec<GroupNode> {
+pub fn list_followers<S: StateMachine>(node: &Node<S>, vote: &Vote) -> Vec<GroupNode> {
     let is_follower = |it: &&GroupNode| it.is_voter && it.name != vote.leader_id.node_id().0;
     node.status.borrow().members.iter().filter(is_follower).cloned().collect()
 }
