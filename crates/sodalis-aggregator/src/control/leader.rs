@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_consensus::ReplicaStatus;
+use sodalis_protocol::agreement::AgreementRecord;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
     StatementSigner, StatementStore, Timeline, TimelineRecorder, ViewTimers,
@@ -34,12 +35,13 @@ pub async fn lead_group(
 ) {
     let mut status = context.replica.watch_status();
     while status.wait_for(|status| status.is_leader).await.is_ok() {
+        let term = status.borrow().term;
         tracing::info!("leading group {}", context.group);
         let statement_set = watch::Sender::new(StatementSet::default());
         let (refill, conflicts) = (LedgerRefill::default(), Mutex::default());
         tokio::select! {
             biased;
-            _ = status.wait_for(|status| !status.is_leader) => {}
+            _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             () = hand_over_if_unusable(&context) => {}
             () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
             () = adopt_stored_entries(&context) => {}
@@ -155,12 +157,12 @@ async fn propose_records(
                 .max_by_key(|roster| roster.generation)
                 .or_else(|| committed.plan_successor(&observations, &consortium, roster_millis))
                 .or_else(|| {
-                    committed.renew_after_restart(fence.get_confirmed_millis(), roster_millis)
+                    committed.renew_after_restart(fence.get_restart_millis(), roster_millis)
                 });
             roster.iter().for_each(|roster| log_node_changes(committed, roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
-            records.extend(plan_fence_end(context, &state, limited_millis));
+            records.extend(plan_fence_end(context, &state, limited_millis, now));
             let planner =
                 Planner { store: &store_changes.borrow_and_update(), queue: &queue, ..planner };
             if limited_millis > 0
@@ -175,6 +177,7 @@ async fn propose_records(
                 let plan = planner.create_plan();
                 (queue, view_timers) = (planner.update_queue(), plan.view_timers);
                 body_fetches.update_tasks(context, &plan.missing_bodies);
+                log_view_changes(&plan.records);
                 publish_adopted_entries(context, &plan.records);
                 records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
             }
@@ -193,6 +196,14 @@ async fn propose_records(
             Ok(()) = observation_changes.changed() => {}
             Ok(()) = views.changed() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
+        }
+    }
+}
+
+fn log_view_changes(records: &[Record]) {
+    for record in records {
+        if let Record::Agree { instance, record: AgreementRecord::EnterView(view) } = record {
+            tracing::info!(epoch = %instance.epoch, subject = ?instance.subject, view, "entering a later view");
         }
     }
 }

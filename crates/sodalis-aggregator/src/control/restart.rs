@@ -2,6 +2,7 @@
 //! [fence](sodalis_protocol::restart), and fetches the final entries that the group may have forgotten.
 
 use std::future::pending;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_protocol::Epoch;
@@ -13,11 +14,13 @@ use super::ledger_sync::list_other_nodes;
 use crate::context::NodeContext;
 
 /// Returns the record that bounds the fence of `state`, once the time is confirmed. `limited_millis` is
-/// the planner's time.
+/// the planner's time. `leadership_duration` is the time since this node has led the current
+/// incarnation, before which the group's earlier statements were committed.
 pub fn plan_fence_end(
     context: &NodeContext,
     state: &GroupState,
     limited_millis: u64,
+    leadership_duration: Duration,
 ) -> Option<Record> {
     let (fence, consortium) = (state.get_fence(), context.get_consortium());
     if consortium.get_latest().timing.clock == ClockKind::Logical {
@@ -31,7 +34,8 @@ pub fn plan_fence_end(
     if confirmed_millis.saturating_sub(plausible_millis) > 2 * MAX_CONFIRMED_SKEW_MILLIS {
         return None;
     }
-    fence.plan_end(confirmed_millis, &consortium).map(Record::Fence)
+    let restart_millis = confirmed_millis.saturating_sub(leadership_duration.as_millis() as u64);
+    fence.plan_end(restart_millis, &consortium).map(Record::Fence)
 }
 
 /// Keeps the group from signing a second outcome for a fenced epoch that is final elsewhere. Each

@@ -97,7 +97,9 @@ pub async fn receive_statement_set(
     store.send_modify(|store| {
         received = store.receive_statement_set(sender, &set, &state, &consortium);
     });
-    received.map_err(CallError::from_invalid_request)?;
+    received
+        .inspect_err(|error| tracing::debug!(%sender, %error, "rejected a statement set"))
+        .map_err(CallError::from_invalid_request)?;
     let status = context.replica.get_status();
     Ok(StatementReceipt {
         next_epoch: state.get_head().next_epoch,
