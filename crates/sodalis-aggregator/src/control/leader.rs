@@ -7,17 +7,18 @@ use parking_lot::Mutex;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
-    StatementSigner, StatementStore, Timeline, TimelineRecorder,
+    StatementSigner, StatementStore, Timeline, TimelineRecorder, ViewTimers,
 };
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
-use super::log_loss::LogLossGuard;
 use super::progress::{compute_stall_timeout, detect_stalls};
+use super::restart::{LedgerRefill, plan_fence_end};
 use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
+use crate::result::BodyFetches;
 
 /// The resolution of deadlines. Everything else reacts to events.
 const TICK: Duration = Duration::from_millis(50);
@@ -32,24 +33,20 @@ pub async fn lead_group(
     last_timeline: watch::Sender<Option<Timeline>>,
 ) {
     let mut status = context.replica.watch_status();
-    let process_start_time = Instant::now();
-    let leaderships = async {
-        while status.wait_for(|status| status.is_leader).await.is_ok() {
-            tracing::info!("leading group {}", context.group);
-            let statement_set = watch::Sender::new(StatementSet::default());
-            let (guard, conflicts) = (LogLossGuard::new(process_start_time), Mutex::default());
-            tokio::select! {
-                biased;
-                _ = status.wait_for(|status| !status.is_leader) => {}
-                () = hand_over_if_unusable(&context) => {}
-                () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
-                () = adopt_stored_entries(&context) => {}
-                () = guard.collect_final_entries(&context) => {}
-                () = propose_records(&context, &store, &statement_set, &guard, &conflicts, &last_timeline) => {}
-            }
+    while status.wait_for(|status| status.is_leader).await.is_ok() {
+        tracing::info!("leading group {}", context.group);
+        let statement_set = watch::Sender::new(StatementSet::default());
+        let (refill, conflicts) = (LedgerRefill::default(), Mutex::default());
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !status.is_leader) => {}
+            () = hand_over_if_unusable(&context) => {}
+            () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
+            () = adopt_stored_entries(&context) => {}
+            () = refill.refill_after_restarts(&context) => {}
+            () = propose_records(&context, &store, &statement_set, &refill, &conflicts, &last_timeline) => {}
         }
-    };
-    tokio::join!(biased; leaderships, context.probes.clock_limit.poll_other_groups(&context));
+    }
 }
 
 /// Asks another voter to take over whenever this node is demoted or not ready. It waits for no
@@ -79,46 +76,63 @@ async fn hand_over_if_unusable(context: &NodeContext) {
 }
 
 async fn propose_records(
-    context: &NodeContext,
+    context: &Arc<NodeContext>,
     store: &watch::Sender<StatementStore>,
     statement_set: &watch::Sender<StatementSet>,
-    guard: &LogLossGuard,
+    refill: &LedgerRefill,
     conflicts: &Mutex<Vec<RosterConflict>>,
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
     let elected_at = Instant::now();
-    let mut writer = StatementSigner::new(context.group);
+    let mut signer = StatementSigner::default();
     let mut states = context.replica.watch_state();
     let mut store_changes = store.subscribe();
     let mut last_error = None;
     let mut recorder = TimelineRecorder::default();
     last_timeline.send_replace(None);
     let mut observation_changes = context.probes.observation_changes.subscribe();
+    let mut views = context.liveness.watch_view();
     let mut queue = EvaluationQueue::new();
+    let mut view_timers = ViewTimers::new();
+    let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
-        let times = context.get_group_millis().ok().map(|unix_millis| {
-            (unix_millis, context.probes.clock_limit.limit_millis(context, unix_millis))
-        });
-        guard.observe_time(context, times.map_or(0, |(_, limited_millis)| limited_millis));
-        let written = writer.sign_state(&state, &consortium, &keyring).map(|mut own| {
-            let epoch = context.get_wall_epoch();
-            own.add_inherited_epochs(context.group, &store.borrow(), &consortium, &keyring, epoch);
-            guard.restrict_statements(context, &mut own);
-            own
-        });
-        match written {
-            Ok(current) if current == *statement_set.borrow() => {}
-            Ok(current) => {
-                statement_set.send_replace(current.clone());
-                store.send_modify(|store| store.insert_own_statement_set(context.group, &current));
+        let times = context
+            .get_group_millis()
+            .ok()
+            .map(|unix_millis| (unix_millis, context.limit_millis(unix_millis)));
+        let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
+        let planner = Planner {
+            group: context.group,
+            consortium: &consortium,
+            state: &state,
+            store: &StatementStore::default(),
+            unix_millis: times.map_or(0, |(_, limited_millis)| limited_millis),
+            leadership_millis: elected_at.elapsed().as_millis() as u64,
+            queue: &EvaluationQueue::new(),
+            view_timers: &view_timers,
+            silent_groups,
+            min_outcome_epoch: refill.get_min_outcome_epoch(context),
+        };
+        store.send_if_modified(|store| {
+            let planner = Planner { store, ..planner };
+            match signer.sign_state(&planner, &(&keyring, &*consortium)) {
+                Ok(mut current) => {
+                    current.add_inherited_epochs(&planner, &keyring);
+                    if current != *statement_set.borrow() {
+                        store.insert_own_statement_set(context.group, &current);
+                        statement_set.send_replace(current);
+                    }
+                }
+                Err(error) if last_error.as_ref() == Some(&error) => {}
+                Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
             }
-            Err(error) if last_error.as_ref() == Some(&error) => {}
-            Err(error) => tracing::error!("cannot sign: {}", last_error.insert(error)),
-        }
+            // The only receiver is this loop, which plans with the new statements next.
+            false
+        });
         let (mut records, conflicts) = (Vec::new(), std::mem::take(&mut *conflicts.lock()));
         // A version that the consortium has refused must not reach the roster, which never drops one.
         if let Some((unix_millis, limited_millis)) = times
@@ -141,30 +155,29 @@ async fn propose_records(
                 .max_by_key(|roster| roster.generation)
                 .or_else(|| committed.plan_successor(&observations, &consortium, roster_millis))
                 .or_else(|| {
-                    committed.renew_after_restart(guard.get_restart_millis(), roster_millis)
+                    committed.renew_after_restart(fence.get_confirmed_millis(), roster_millis)
                 });
             roster.iter().for_each(|roster| log_node_changes(committed, roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
-            let planner = Planner {
-                group: context.group,
-                consortium: &consortium,
-                state: &state,
-                store: &store_changes.borrow_and_update(),
-                unix_millis: limited_millis,
-                leadership_millis: elected_at.elapsed().as_millis() as u64,
-                queue: &queue,
-            };
-            let planned = guard.restrict_records(context, planner.plan_records());
-            publish_adopted_entries(context, &planned);
-            records.extend(planned.into_iter().map(|record| state.abbreviate_record(record)));
+            records.extend(plan_fence_end(context, &state, limited_millis));
+            let planner =
+                Planner { store: &store_changes.borrow_and_update(), queue: &queue, ..planner };
             if limited_millis > 0
                 && let Some(timeline) = recorder.observe_planner(&planner)
             {
                 tracing::debug!(epoch = %timeline.epoch, stages = ?timeline.stage_millis, "final");
                 last_timeline.send_replace(Some(timeline));
             }
-            queue = planner.update_queue();
+            if context.is_restored() {
+                records.extend(planner.plan_rosters());
+            } else {
+                let plan = planner.create_plan();
+                (queue, view_timers) = (planner.update_queue(), plan.view_timers);
+                body_fetches.update_tasks(context, &plan.missing_bodies);
+                publish_adopted_entries(context, &plan.records);
+                records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
+            }
         } else {
             store_changes.mark_unchanged();
         }
@@ -178,6 +191,7 @@ async fn propose_records(
             Ok(()) = states.changed() => {}
             Ok(()) = store_changes.changed() => {}
             Ok(()) = observation_changes.changed() => {}
+            Ok(()) = views.changed() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }
