@@ -65,6 +65,11 @@ impl TaskMonitor {
         self.find_oldest_ready_time().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
+    /// Returns whether a task is waiting for a thread, or in a poll.
+    pub fn is_busy(&self) -> bool {
+        self.find_oldest_ready_time().is_some()
+    }
+
     fn find_oldest_ready_time(&self) -> Option<Instant> {
         let tasks = self.tasks.lock();
         let times = (tasks.iter().filter_map(Weak::upgrade))

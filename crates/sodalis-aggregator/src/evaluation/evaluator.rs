@@ -48,6 +48,10 @@ impl ShardEvaluator {
         self.inputs.initialized()
     }
 
+    pub fn has_failed_triple(&self) -> bool {
+        !self.failed_triples.lock().is_empty()
+    }
+
     /// Votes to abort once every triple with this group has failed. With four groups, one of those
     /// triples excludes the faulty group, which therefore cannot cause the vote.
     pub(super) fn record_failure(

@@ -2,7 +2,7 @@
 //!
 //! Each shard has one evaluator in each group. The primaries' session starts shortly before the
 //! epoch's close, so that its keys and preprocessing are ready, and root gates run as the uploads
-//! arrive.
+//! arrive. With four groups, [`takeover`] starts further triples if that session does not finish.
 
 mod channel;
 mod evaluator;
@@ -10,6 +10,7 @@ mod messages;
 mod rendezvous;
 mod session;
 mod supervisor;
+mod takeover;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::evaluator::ShardEvaluator;
 use super::session::Session;
+use super::takeover::select_triples;
 use super::{Evaluation, SessionId};
 use crate::store::EpochShares;
 
@@ -28,6 +29,7 @@ struct EpochTasks {
     /// Of the rosters from which `shards` was derived.
     roster_generations: PerGroup<u64>,
     shards: BTreeMap<usize, ShardTasks>,
+    _delay_task: AbortOnDropHandle<()>,
 }
 
 struct ShardTasks {
@@ -47,6 +49,7 @@ impl EpochTasks {
             triples: BTreeSet::new(),
             roster_generations: PerGroup::default(),
             shards: BTreeMap::new(),
+            _delay_task: spawn_task(evaluation.clone().watch_for_delay(epoch)),
         }
     }
 
@@ -110,6 +113,7 @@ impl Evaluation {
         let mut states = self.context.replica.watch_state();
         let mut statuses = self.context.replica.watch_status();
         let mut consortiums = self.context.consortium.clone();
+        let mut views = self.context.liveness.watch_view();
         let mut epochs = BTreeMap::<Epoch, EpochTasks>::new();
         if statuses.wait_for(|status| status.is_caught_up).await.is_err() {
             return;
@@ -117,6 +121,7 @@ impl Evaluation {
         loop {
             let state = states.borrow_and_update().clone();
             let consortium = consortiums.borrow_and_update().clone();
+            let view = views.borrow_and_update().clone();
             let epoch_length = Duration::from_secs(consortium.get_latest().timing.epoch_seconds);
             let lead_time = SESSION_LEAD_TIME.min(epoch_length / 2);
             let active_epochs = self.list_active_epochs(&state, &consortium, lead_time);
@@ -127,7 +132,7 @@ impl Evaluation {
             let mut has_changed = epochs.extract_if(.., is_obsolete).count() > 0;
             for (epoch, _) in active_epochs {
                 let tasks = epochs.entry(epoch).or_insert_with(|| EpochTasks::new(&self, epoch));
-                let triples = std::iter::once(Triple::ABC);
+                let triples = select_triples(tasks.shares.groups, &view, epoch);
                 has_changed |= tasks.assign_sessions(&self, &state, triples);
             }
             if has_changed {
@@ -139,6 +144,7 @@ impl Evaluation {
                 biased;
                 Ok(()) = states.changed() => {}
                 Ok(()) = consortiums.changed() => {}
+                Ok(()) = views.changed() => {}
                 _ = self.context.ticks.wait_for_tick(lead_time / 4) => {}
             }
         }
