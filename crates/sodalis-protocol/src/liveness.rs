@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::Quorums;
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, GroupId, GroupSet};
+use crate::{Epoch, GroupId, GroupSet, Triple};
 
 /// The most epochs in [`GroupReport::delays`].
 pub const MAX_DELAY_COUNT: usize = 32;
@@ -128,6 +128,16 @@ impl LivenessView {
     /// Returns whether two groups have reported that the evaluation of `epoch` is delayed.
     pub fn is_delayed(&self, epoch: Epoch) -> bool {
         self.delayed_epochs.contains(&epoch)
+    }
+
+    /// Returns the triples that must evaluate `epoch`: the primaries, the triple without each silent
+    /// group, and all triples once the epoch is delayed.
+    pub fn list_running_triples(&self, epoch: Epoch) -> impl Iterator<Item = Triple> {
+        self.groups.list_triples().filter(move |triple| {
+            self.get_spare(epoch).is_none_or(|spare| !triple.contains(spare))
+                || self.silent_groups.contains(&triple.get_excluded())
+                || self.is_delayed(epoch)
+        })
     }
 
     /// Adds a delay of `epoch` to this group's report.

@@ -31,7 +31,13 @@ pub fn detect_stalls(
     detector.record_progress(context.probes.list_progress_reports(), now);
     let is_reported = |epoch, shard| context.progress.is_reported(epoch, shard);
     let (view, timeout) = ((context.group, state, &*consortium), compute_stall_timeout(context));
-    for name in detector.replace_stalled_nodes(view, is_reported, timeout, now) {
+    for name in detector.replace_stalled_nodes(
+        view,
+        &context.liveness.get_view(),
+        is_reported,
+        timeout,
+        now,
+    ) {
         tracing::warn!("the shards of node {name} make no progress; moving them");
     }
     observations.iter_mut().for_each(|node| node.stall = detector.find_stall(&node.name));

@@ -13,7 +13,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::evaluator::ShardEvaluator;
 use super::session::Session;
-use super::takeover::select_triples;
 use super::{Evaluation, SessionId};
 use crate::store::EpochShares;
 
@@ -132,7 +131,7 @@ impl Evaluation {
             let mut has_changed = epochs.extract_if(.., is_obsolete).count() > 0;
             for (epoch, _) in active_epochs {
                 let tasks = epochs.entry(epoch).or_insert_with(|| EpochTasks::new(&self, epoch));
-                let triples = select_triples(tasks.shares.groups, &view, epoch);
+                let triples = view.list_running_triples(epoch);
                 has_changed |= tasks.assign_sessions(&self, &state, triples);
             }
             if has_changed {

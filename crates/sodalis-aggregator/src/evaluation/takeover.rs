@@ -8,27 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_net::timeouts::{IDLE_SAMPLE_INTERVAL, MAX_EVALUATION_IDLE_TIME};
+use sodalis_protocol::Epoch;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::EpochState;
 use sodalis_protocol::liveness::LivenessView;
-use sodalis_protocol::{Epoch, GroupSet, Triple};
 use tokio::time::sleep;
 
 use super::Evaluation;
 use crate::waiting::receive_value;
-
-/// Returns the triples of `groups` that must evaluate `epoch` according to `view`.
-pub fn select_triples(
-    groups: GroupSet,
-    view: &LivenessView,
-    epoch: Epoch,
-) -> impl Iterator<Item = Triple> {
-    groups.list_triples().filter(move |triple| {
-        view.get_spare(epoch).is_none_or(|spare| !triple.contains(spare))
-            || view.silent_groups.contains(&triple.get_excluded())
-            || view.is_delayed(epoch)
-    })
-}
 
 impl Evaluation {
     /// Reports `epoch` once it is delayed. The caller cancels this when the outcome is decided.

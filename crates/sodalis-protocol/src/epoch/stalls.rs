@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::node_speed::DEMOTED_SHARE_DIVISOR;
 use super::{GroupState, Placement};
+use crate::liveness::LivenessView;
 use crate::{Consortium, Epoch, GroupId, Name};
 
 /// How long a replaced evaluator gets no shards, so that a lasting fault delays few epochs.
@@ -69,11 +70,12 @@ impl StallDetector {
         now - self.progress.values().map(|(_, time)| *time).max().unwrap_or(now)
     }
 
-    /// Replaces the evaluators that have an unreported shard, and no progress for `timeout`. Returns
-    /// their names.
+    /// Replaces the evaluators that have an unreported shard, and no progress in any triple for
+    /// `timeout`. Returns their names.
     pub fn replace_stalled_nodes(
         &mut self,
         (group, state, consortium): (GroupId, &GroupState, &Consortium),
+        liveness: &LivenessView,
         is_reported: impl Fn(Epoch, usize) -> bool,
         timeout: Duration,
         now: Duration,
@@ -86,7 +88,10 @@ impl StallDetector {
         for replacement in self.replacements.iter_mut().filter(|it| it.epochs.end <= next_epoch) {
             replacement.epochs.start = replacement.epochs.end;
         }
-        let Some(epoch) = find_evaluated_epoch(state) else { return Vec::new() };
+        // The spare makes no progress while the primaries evaluate without it.
+        let has_triple =
+            |epoch: &Epoch| liveness.list_running_triples(*epoch).any(|it| it.contains(group));
+        let Some(epoch) = find_evaluated_epoch(state).filter(has_triple) else { return Vec::new() };
         let known = self.evaluation.filter(|(known, _)| *known == epoch);
         let (_, start_time) = *self.evaluation.insert(known.unwrap_or((epoch, now)));
         if now - start_time < timeout {

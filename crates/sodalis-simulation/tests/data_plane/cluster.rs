@@ -1,4 +1,4 @@
-//! Three groups of simulated nodes, whose members are driven by the test.
+//! Three or four groups of simulated nodes, whose members are driven by the test.
 
 use std::collections::BTreeMap;
 use std::future::pending;
@@ -35,6 +35,9 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// Sees a node's request before it is sent, and may change it or make it fail.
 type Interceptor = dyn FnMut(&Machine, &str, &mut Message) -> Result<(), CallError> + Send;
 
+/// Sees the response of a party to a node, and may change it.
+type ResponseInterceptor = dyn FnMut(&Party, &str, &mut Message) + Send;
+
 type StartedNode = (Arc<Process>, Weak<Node>);
 
 #[derive(Clone)]
@@ -43,6 +46,7 @@ pub struct Cluster {
     pub consortium: Arc<Consortium>,
     nodes: Arc<Mutex<Vec<StartedNode>>>,
     interceptor: Arc<Mutex<Box<Interceptor>>>,
+    response_interceptor: Arc<Mutex<Box<ResponseInterceptor>>>,
     registries: Arc<Mutex<BTreeMap<String, Weak<Registry>>>>,
 }
 
@@ -58,7 +62,10 @@ impl Transport for InterceptedTransport {
         if !self.0.exited.is_cancelled() {
             (self.1.interceptor.lock())(&self.0.machine, method, &mut request)?;
         }
-        self.0.send_request(peer, Request { lane, method, message: request, deadline }).await
+        let mut response =
+            self.0.send_request(peer, Request { lane, method, message: request, deadline }).await?;
+        (self.1.response_interceptor.lock())(&peer.party, method, &mut response);
+        Ok(response)
     }
 }
 
@@ -74,15 +81,31 @@ pub fn run_test_with_voters(
     voter_count: usize,
     test: impl AsyncFnOnce(Cluster),
 ) {
+    run_test_with_groups(seed, GroupSet::THREE, node_count, voter_count, test);
+}
+
+/// Like [`run_cluster_test`], on four groups of three nodes. Group d is the spare.
+pub fn run_four_group_test(seed: u64, test: impl AsyncFnOnce(Cluster)) {
+    run_test_with_groups(seed, GroupSet::FOUR, 3, 3, test);
+}
+
+fn run_test_with_groups(
+    seed: u64,
+    groups: GroupSet,
+    node_count: usize,
+    voter_count: usize,
+    test: impl AsyncFnOnce(Cluster),
+) {
     run_simulation(seed, async |world| {
         let cluster = Cluster {
             world: world.clone(),
-            consortium: TestConsortium::new(MEMBER_COUNT).consortium,
+            consortium: TestConsortium::with_groups(groups, MEMBER_COUNT, |_| {}).consortium,
             nodes: Arc::default(),
             registries: Arc::default(),
+            response_interceptor: Arc::new(Mutex::new(Box::new(|_, _, _| {}))),
             interceptor: Arc::new(Mutex::new(Box::new(|_, _, _| Ok(())))),
         };
-        for group in GroupSet::THREE {
+        for group in groups {
             for number in 1..=node_count {
                 let (name, cluster) = (get_node_name(group, number), cluster.clone());
                 let program = move |process| cluster.clone().run_node(process, voter_count);
@@ -142,6 +165,13 @@ impl Cluster {
         interceptor: impl FnMut(&Machine, &str, &mut Message) -> Result<(), CallError> + Send + 'static,
     ) {
         *self.interceptor.lock() = Box::new(interceptor);
+    }
+
+    pub fn set_response_interceptor(
+        &self,
+        interceptor: impl FnMut(&Party, &str, &mut Message) + Send + 'static,
+    ) {
+        *self.response_interceptor.lock() = Box::new(interceptor);
     }
 
     pub fn get_machine(&self, name: &str) -> Arc<Machine> {
@@ -211,7 +241,10 @@ impl Cluster {
 
     /// Starts every member's upload to all groups.
     pub fn start_all_uploads(&self) -> Vec<JoinHandle<Vec<Verdict>>> {
-        self.create_submissions().iter().map(|it| self.start_upload(it, &GroupSet::THREE)).collect()
+        self.create_submissions()
+            .iter()
+            .map(|it| self.start_upload(it, &self.consortium.get_groups()))
+            .collect()
     }
 
     /// Uploads each of `submissions` to each of `groups`, and expects acceptances.

@@ -2,5 +2,6 @@
 
 mod cluster;
 mod evaluation;
+mod four_groups;
 mod ingest;
 mod storage;
