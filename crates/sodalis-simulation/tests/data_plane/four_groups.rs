@@ -260,10 +260,7 @@ fn member_cannot_give_the_spare_another_input_than_the_primaries() {
         // The spare accepts a valid second submission, and must evaluate the certified one instead.
         cluster.start_upload(&other, &[D]);
         sleep(Duration::from_millis(300)).await;
-        assert_eq!(
-            cluster.get_state(D).find_accepted(EPOCH).unwrap()[&other.header.member],
-            other.id
-        );
+        assert!(cluster.get_state(D).is_accepted(EPOCH, &other.header.member, other.id));
         submissions.iter().for_each(|it| drop(cluster.start_upload(it, &GroupSet::FOUR)));
         cluster.expect_correct_result().await;
         assert_eq!(sum_metric(&cluster, D, "shares_repaired_shards_total"), 24);
