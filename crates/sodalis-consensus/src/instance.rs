@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::Fatal;
@@ -18,6 +19,7 @@ use crate::messages::Command;
 use crate::node::Node;
 use crate::recovery::recover_node;
 use crate::storage::{LogStore, StateStore};
+use crate::succession::list_followers;
 use crate::types::{LogId, Membership, NodeId, Raft, RaftTypes, SeededRuntime};
 use crate::{GroupNode, ReplicaStatus, StateMachine};
 
@@ -129,6 +131,15 @@ impl<S: StateMachine> RaftInstance<S> {
         Ok(())
     }
 
+    /// Returns whether this node has heard from a leader, or as the leader from a majority, within
+    /// `max_age`.
+    pub fn has_leader_contact(&self, max_age: Duration) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let contact = metrics.last_leader_contact.or(metrics.last_quorum_acked);
+        contact.is_some_and(|time| time.elapsed() < max_age)
+    }
+
     /// Enables elections once the log is recovered, and reports when the state is current.
     async fn catch_up(&self, node: &Node<S>) -> Result<(), InstanceError> {
         let mut metrics = self.raft.data_metrics();
@@ -162,7 +173,9 @@ impl<S: StateMachine> RaftInstance<S> {
                 && status.leader.as_ref().is_some_and(|leader| *leader != node.config.name)
         };
         while statuses.wait_for(is_follower).await.is_ok() {
-            let timeout = timeouts.draw_silence_timeout(node.host.generate_public_random());
+            let followers = list_followers(node, &self.get_vote());
+            let index = followers.iter().take_while(|it| it.name < node.config.name).count();
+            let timeout = timeouts.compute_silence_timeout(index, followers.len());
             let contact = find_last_contact();
             sleep(timeout.saturating_sub(contact.map(|time| time.elapsed()).unwrap_or_default()))
                 .await;

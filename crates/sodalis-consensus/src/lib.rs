@@ -6,6 +6,7 @@
 
 mod batching;
 mod config;
+mod incarnation;
 mod instance;
 mod leader;
 mod messages;
@@ -14,11 +15,11 @@ mod node;
 mod pacing;
 mod recovery;
 mod replica;
-mod restarts;
 mod service;
 mod status;
 mod storage;
 mod succession;
+mod survey;
 mod types;
 
 use serde::Serialize;
@@ -26,8 +27,8 @@ use serde::de::DeserializeOwned;
 use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
+pub use recovery::ConfirmedClock;
 pub use replica::{ProposeError, Replica};
-pub use restarts::MajorityRestarts;
 pub use status::{GroupNode, ReplicaStatus};
 
 /// The replicated state. It is cloned once for each batch of records, so keep it small.
@@ -43,19 +44,23 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// proposals, so a repeated record must have no effect.
     fn apply(&mut self, record: Self::Record);
 
+    /// Precedes the first record after a majority of the voters has started. Their disks may have been
+    /// old, so the state may lack committed records. `incarnation` grows with each such start.
+    fn begin_incarnation(&mut self, _incarnation: u64) {}
+
     /// Returns whether learners need `record` as soon as it is committed. They get the others with
     /// the next urgent record, with their own proposal, or within about half a second.
     fn is_urgent(_record: &Self::Record) -> bool {
         true
     }
 
-    /// Decodes a log entry of storage format 1, which is converted when it is first opened.
-    fn decode_version1_records(bytes: &[u8]) -> Result<Vec<Self::Record>, DecodeError> {
+    /// Decodes a log entry of an earlier storage `format`, which is converted when it is first opened.
+    fn decode_old_records(_format: u32, bytes: &[u8]) -> Result<Vec<Self::Record>, DecodeError> {
         decode_value(bytes)
     }
 
-    /// Decodes a snapshot of storage format 1.
-    fn decode_version1_state(bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// Decodes a snapshot of an earlier storage `format`.
+    fn decode_old_state(_format: u32, bytes: &[u8]) -> Result<Self, DecodeError> {
         decode_value(bytes)
     }
 }

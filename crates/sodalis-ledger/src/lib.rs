@@ -19,10 +19,12 @@ mod participant;
 mod restore;
 mod retention;
 mod service;
+mod size_limit;
 mod survey;
 mod versions;
 
 pub use bodies::BodyId;
+pub use body_fetcher::verify_body;
 pub use compression::{compress_body, decompress_body};
 pub use download::{DownloadError, Omissions};
 pub use error::LedgerError;
@@ -33,4 +35,5 @@ pub use participant::Participant;
 pub use restore::UPLOAD_WAIT_DURATION;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
+pub use size_limit::{RetentionStatus, SizeLimit};
 pub use versions::{GetVersionReport, STORED_CONSORTIUM_FILE, VersionReport, VersionStore};
