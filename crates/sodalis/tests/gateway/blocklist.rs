@@ -193,7 +193,7 @@ fn replay_of_a_long_backlog_gives_the_same_list_and_all_statistics() {
     for (settings, entry_count) in [("", 12), ("blocklist.include_prefixes = true", 13)] {
         let gateway = TestGateway::start_gateway(settings);
         let mut sources = create_scanners(13);
-        sources[0].hosts.clear();
+        sources[0] = sources[0].select_hosts(|_| false);
         for index in 1..=12 {
             gateway.publish_sources(vec![sources[0].clone(), sources[index].clone()]);
         }

@@ -64,7 +64,7 @@ fn outbreak_is_browsed_while_the_gateway_is_cut_off() {
     run_scenario("browseOutbreak", "", |gateway| {
         let mut sources = create_scanners(1_000_000);
         sources[0] = create_flooder("11.0.0.1", &[Vector::Ntp]);
-        sources[1000..].iter_mut().for_each(|source| source.hosts.clear());
+        sources[1000..].iter_mut().for_each(|source| *source = source.select_hosts(|_| false));
         gateway.publish_sources(sources);
         wait_until("the member detects the flood", || {
             gateway.send_records(&[create_flood_record()]);

@@ -79,6 +79,6 @@ fn measure_week() {
 #[ignore = "a measurement"]
 fn measure_outbreak() {
     let mut sources = create_scanners(1_100_000);
-    sources[65_536..].iter_mut().for_each(|source| source.hosts.clear());
+    sources[65_536..].iter_mut().for_each(|source| *source = source.select_hosts(|_| false));
     measure_paths(std::iter::repeat_n(Findings { sources, ..Findings::default() }, 60));
 }
