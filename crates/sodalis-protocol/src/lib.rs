@@ -4,12 +4,15 @@
 //! the [`epoch`] state machine, and the groups together sign one [`ledger`] entry per epoch.
 
 pub mod acceptance;
+pub mod agreement;
 pub mod config;
 pub mod epoch;
 pub mod ledger;
+pub mod liveness;
 mod loss;
 pub mod member_api;
 pub mod quorum;
+pub mod restart;
 mod signing;
 pub mod submission;
 #[cfg(feature = "test-keys")]
@@ -22,6 +25,7 @@ pub use ids::{Digest, Epoch, Name, NameError, Party, is_network_address};
 pub use loss::{Gap, Gaps, Loss, LossCause, count_partial_members};
 pub use signing::{
     KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
+    StatementSigning,
 };
 pub use sodalis_base::groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Triple};
 use sodalis_base::ids;

@@ -182,7 +182,7 @@ impl Recovery<'_> {
             return None;
         }
         // Moving the shard would not help, and would restart the timeouts.
-        self.store.context.probes.progress.record_step();
+        self.store.context.progress.record_step();
         let is_lost = periods.values().all(|period| {
             period.end - start_time > SHARE_LOSS_TIMEOUT
                 && period.end - period.start > SHARE_RELOAD_TIMEOUT
@@ -256,7 +256,7 @@ impl Recovery<'_> {
             components_by_member.remove(member);
             self.store.insert_record(record, blobs)?;
             self.store.recovered_shards.inc();
-            context.probes.progress.record_step();
+            context.progress.record_step();
         }
         Ok(())
     }

@@ -2,7 +2,9 @@
 
 use futures::executor::block_on;
 use sodalis_mpc::{Backend, Job, MpcError, Plaintext, SecretBits, merge_shard};
-use sodalis_sketch::{Attributes, Findings, LayoutParameters, Measure, Prefix, Report};
+use sodalis_sketch::{
+    Attributes, Findings, Kind, LayoutParameters, Measure, Prefix, Report, Role, Vector,
+};
 
 use crate::support::{Consortium, draw_reports, get_ipv4_host};
 
@@ -44,6 +46,14 @@ fn record_merge(consortium: &Consortium, reports: &[Report]) -> (Findings, Vec<E
     (Findings::merge_shards(findings.collect()), backend.0)
 }
 
+fn create_attributes(role: Role) -> Attributes {
+    match role {
+        Role::Scanner => Attributes::default().with_kind(Kind::Scan),
+        Role::Flooder => Attributes::default().with_vectors([Vector::Syn].into_iter().collect()),
+        Role::Reflector => Attributes::default().with_vectors([Vector::Dns].into_iter().collect()),
+    }
+}
+
 /// Returns reports that are built from `findings` alone, and that yield them.
 fn simulate_reports(findings: &Findings, member_count: usize) -> Vec<Report> {
     let parse = |network| Prefix::from_network(network).unwrap();
@@ -51,10 +61,12 @@ fn simulate_reports(findings: &Findings, member_count: usize) -> Vec<Report> {
         let mut report = Report::default();
         for source in findings.sources.iter().filter(|source| member < source.min_members.into()) {
             report.add_vote(parse(source.prefix), 1, source.get_attributes());
-            source
-                .hosts
-                .iter()
-                .for_each(|&host| report.add_vote(parse(host), 1, Attributes::default()));
+            for (host, roles) in source.list_hosts() {
+                report.add_vote(parse(host), 1, Attributes::default());
+                for role in roles.unwrap().iter_flags() {
+                    report.add_vote(parse(host), 1, create_attributes(role));
+                }
+            }
         }
         for &prefix in &findings.intermediate_prefixes {
             report.add_vote(parse(prefix), 1, Attributes::default());

@@ -55,15 +55,9 @@ fn check_missed_first_entry(restarted_groups: &[GroupId]) {
     for seed in 0..3 {
         run_simulation(seed, async |world| {
             let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-            let nodes = list_nodes(&cluster, &GroupSet::THREE);
-            let machines = Vec::from_iter(nodes.iter().chain(&cluster.gateways));
-            machines.iter().for_each(|machine| machine.cut_power());
-            // The first epoch fails only after the votes on the second.
-            sleep(Duration::from_secs(16)).await;
-            machines.iter().for_each(|machine| machine.start_process());
-            sleep(Duration::from_secs(6)).await;
+            sleep(Duration::from_secs(8)).await;
             cluster.nodes.c.iter().for_each(|node| node.kill_process());
-            sleep(Duration::from_secs(5)).await;
+            cluster.wait_for_result(FIRST_EPOCH).await;
             let restarted_nodes = list_nodes(&cluster, restarted_groups);
             restarted_nodes.iter().for_each(|node| node.kill_process());
             restarted_nodes.iter().chain(&cluster.nodes.c).for_each(Machine::start_process);
@@ -72,14 +66,15 @@ fn check_missed_first_entry(restarted_groups: &[GroupId]) {
             let statuses = Vec::from_iter(results.iter().map(|result| result.status));
             assert_eq!(statuses.len(), 4, "seed={seed}: the ledger has stopped");
             assert_eq!(statuses[0], Status::Failed, "seed={seed}");
-            assert_ne!(statuses[1], Status::Failed, "seed={seed}");
+            // Two fenced groups leave no quorum for a manifest.
+            assert_eq!(statuses[1] == Status::Failed, !restarted_groups.is_empty(), "seed={seed}");
             assert_eq!(statuses[3], Status::Published, "seed={seed}");
         });
     }
 }
 
 #[test]
-fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_signed() {
+fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_wait_for() {
     check_missed_first_entry(&[]);
 }
 
