@@ -160,8 +160,9 @@ impl Site {
         if self.behavior == Behavior::Bot { TELNET } else { TARGETS[draw(1).min(draw(2)) as usize] }
     }
 
+    /// Returns whether `scan_min_service_addresses` applies to its probes.
     pub fn has_service_port(&self) -> bool {
-        matches!(self.get_target(), Target::Tcp { .. } | Target::Udp { .. })
+        matches!(self.get_target(), Target::Tcp { port, .. } | Target::Udp { port, .. } if port != 80 && port != 443)
     }
 
     /// Appends the records of `observation` at `member`.

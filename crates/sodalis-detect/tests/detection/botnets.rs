@@ -36,13 +36,13 @@ fn measure_votes(
     (0..epoch_count).map(measure_epoch).collect()
 }
 
-/// Asserts that 98% of the bots have a vote from the sixth epoch on.
+/// Asserts that 98% of the bots have a vote from the eighth epoch on.
 fn check_botnet(memory_limit_mib: u32, range: &str, bot_count: usize) {
     for probe_count in [1, 2, 6] {
         let member = Member::with_memory_limit(memory_limit_mib);
         let percentages = measure_votes(member, range, bot_count, (0.9, probe_count), 20);
         assert!(
-            percentages[5..].iter().all(|&percentage| percentage >= 98),
+            percentages[7..].iter().all(|&percentage| percentage >= 98),
             "{range} {probe_count}: {percentages:?}"
         );
     }

@@ -155,9 +155,11 @@ fn probes_do_not_show_the_sampling_interval() {
 #[should_panic(expected = "the prober beats guessing")]
 fn forged_probes_do_not_show_the_records_of_an_unreported_address() {
     assert_guessing_is_as_good(measure_errors(400, |seed| {
-        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
+        let settings = toml::from_str("scan_min_service_addresses = 0").unwrap();
+        let (mut member, mut rng) =
+            (Member::new(&settings, &create_settings()), SeededRng::seed_from_u64(seed));
         let record_count = (seed % 5) as u8;
-        let create_record = |index| create_syn(PROBER, get_unused_address(PROBER, index), 25);
+        let create_record = |index| create_syn(PROBER, get_unused_address(PROBER, index), 80);
         member.run_epoch((0..record_count).map(create_record));
         let is_unreported = |_: &u32| {
             let records = sample_syns(PROBER, "198.18.128.0/18", (500, 1000), &mut rng);

@@ -25,7 +25,9 @@ fn past_the_limit_counts_only_fall_and_the_heaviest_sources_stay() {
     let count_probes = |index| if index % 500 == 0 { 200 } else { 3 + index as usize % 4 };
     let mut records: Vec<_> = (0..60_000)
         .flat_map(|index| {
-            (0..count_probes(index)).map(move |target| create_probe(get_host(index), target as u8))
+            (0..count_probes(index)).map(move |target| {
+                create_syn(get_host(index), get_unused_address(get_host(index), target as u8), 80)
+            })
         })
         .collect();
     let (mut limited, mut unlimited) = (Member::with_memory_limit(4), Member::default());

@@ -108,7 +108,7 @@ fn three_addresses_do_not_suffice_for_neighbours_retries_or_redundant_servers() 
         ..create_probe(source, index)
     };
     assert!(!is_reported(&mut Member::default(), (0..4).map(retry)));
-    for port in [25, 53, 45_000] {
+    for port in [25, 53, 80, 443, 45_000] {
         let probes =
             (0..4).map(|index| create_syn(source, get_unused_address(source, index), port));
         assert!(!is_reported(&mut Member::default(), probes), "port={port}");

@@ -79,10 +79,11 @@ fn draw_targets(rng: &mut SeededRng) -> Vec<Target> {
 
 fn is_scan(targets: &[Target]) -> bool {
     let has_repetition = BTreeSet::from_iter(targets).len() < targets.len();
-    let has_peer = targets.iter().any(|it| it.kind == PortKind::PeerToPeer);
+    let has_one_port =
+        targets.windows(2).all(|it| (it[0].protocol, it[0].port) == (it[1].protocol, it[1].port));
     let is_single_service = |target: &Target| {
         !has_repetition
-            && !has_peer
+            && has_one_port
             && target.kind == PortKind::Service
             && ![0, 25, 53, 123].contains(&target.port)
     };

@@ -5,7 +5,7 @@
 
 use super::window::Entry;
 use crate::address::AddressFamily;
-use crate::count::classify::{is_peer_to_peer_port, is_service_port};
+use crate::count::classify::is_service_port;
 use crate::scan::row::Row;
 use crate::scan::targets::Target;
 
@@ -15,26 +15,23 @@ pub fn is_single_packet<F: AddressFamily>(row: &Row<F>) -> bool {
     !(2..16).contains(&{ row.estimated_packets })
 }
 
-/// Returns whether the window's `entries` of one host are single packets to distinct targets, of which
-/// `min_address_count` have one service port, and none a peer-to-peer port.
+/// Returns whether the window's `entries` of one host are single packets to one service port, each to another
+/// address, and at least `min_address_count` of them count.
 pub fn is_service_scan<F: AddressFamily>(entries: &[Entry<F>], min_address_count: u32) -> bool {
     let get_service = |target: Target| (target.get_protocol(), target.get_port());
-    let counted = entries.iter().filter(|entry| !entry.is_provisional()).map(Entry::get_target);
-    let has_enough_addresses = |target: Target| {
-        let service @ (protocol, port) = get_service(target);
-        // Monitors send pings, which have port 0. Clients try a domain's mail, name and time servers in turn.
-        is_service_port(protocol, port)
-            && !matches!(port, 0 | 25 | 53 | 123)
-            && counted.clone().filter(|&other| get_service(other) == service).count()
-                >= min_address_count as usize
+    let Some(service @ (protocol, port)) = entries.first().map(|it| get_service(it.get_target()))
+    else {
+        return false;
     };
-    let is_unrepeated = |(index, entry): (usize, &Entry<F>)| {
+    let is_new_address = |(index, entry): (usize, &Entry<F>)| {
         entry.is_single_packet()
             && entry.count_probes() == 1
-            && !is_peer_to_peer_port(entry.get_target().get_port())
+            && get_service(entry.get_target()) == service
             && entries[..index].iter().all(|other| other.get_target() != entry.get_target())
     };
-    entries.len() >= min_address_count as usize
-        && counted.clone().any(has_enough_addresses)
-        && entries.iter().enumerate().all(is_unrepeated)
+    entries.iter().filter(|entry| !entry.is_provisional()).count() >= min_address_count as usize
+        && is_service_port(protocol, port)
+        // Monitors send pings, which have port 0. Clients try a domain's mail, name, web and time servers in turn.
+        && !matches!(port, 0 | 25 | 53 | 80 | 123 | 443)
+        && entries.iter().enumerate().all(is_new_address)
 }
