@@ -187,6 +187,9 @@ pub struct FamilyLayout {
     /// The indices of the /24s in scope. Their concatenation is divided among the shards.
     root_ranges: Vec<Range<u64>>,
     shard_hasher: Hasher,
+    /// Assigns the prefixes to the buckets of the order in which they get rows.
+    pub(crate) bucket_hasher: Hasher,
+    pub(crate) epoch: u64,
     level_hashers: Vec<Hasher>,
 }
 
@@ -256,6 +259,8 @@ impl FamilyLayout {
             root_ranges: parameters.list_root_ranges(family),
             // If a source changed its shard, a prober could average out the other sources' rows.
             shard_hasher: Hasher::new(key, 0, "shard"),
+            bucket_hasher: Hasher::new(key, 0, "bucket"),
+            epoch,
             level_hashers: (0..Level::ALL.len())
                 .map(|level| create_hasher(format!("level {level}")))
                 .collect(),

@@ -89,7 +89,9 @@ fn source_without_enough_rows_has_no_detail() {
     let create_report = |member: u32| {
         let mut report = Report::default();
         for offset in 0..250 {
-            let weight = u64::from(offset / 80 == member) + 1;
+            // Each member's heaviest sources are different ones, and fill its rows.
+            let exponent = if offset / 80 == member { 30 + offset % 80 } else { 0 };
+            let weight = 1.2_f64.powi(exponent as i32) as u64;
             report.add_host(get_ipv4_host(offset, 1), weight, Attributes::from_bits(u128::MAX));
         }
         report

@@ -78,7 +78,7 @@ pub(super) fn merge_duplicates(candidates: &mut Vec<Candidate>, cell_count: usiz
 }
 
 /// Moves the `count` candidates of lowest rank to the front. `histogram` is that of `candidates`.
-pub(super) fn select_heaviest(candidates: &mut [Candidate], histogram: &Histogram, count: usize) {
+fn select_heaviest(candidates: &mut [Candidate], histogram: &Histogram, count: usize) {
     if candidates.len() <= count {
         return;
     }

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 
 use super::baseline::{Baseline, CountBaselines};
 use super::rank::{CLASS_COUNT, Histogram, Rank};
+use super::row_selection::{BUCKET_COUNT, RowSelection, get_first_bucket, get_ring_fraction};
 use crate::hash::Hasher;
 use crate::{Layout, Level};
 
@@ -27,6 +28,9 @@ const SHARED_DRIFT_DEVIATION: f64 = 1.0 / 20.0;
 /// Of each period's drift in one class of one shard, which resembles a few sources.
 const CLASS_DRIFT_DEVIATION: f64 = 1.0 / 64.0;
 
+/// The noise on the ring of the shared order is linear between this many points.
+const RING_POINT_COUNT: usize = CLASS_COUNT;
+
 /// A member's secrets for one epoch. It has no `Debug`.
 pub struct SecretLimits {
     member_key: Zeroizing<[u8; 32]>,
@@ -40,6 +44,8 @@ pub(super) enum Resource {
     Rows,
     /// Their baseline has the index of the first level.
     Ports,
+    /// The rows that are assigned by weight.
+    HeavyRows,
 }
 
 /// One capacity of one shard.
@@ -51,6 +57,8 @@ pub(super) struct Limit<'a> {
     pub level: Level,
     pub resource: Resource,
     pub spare_count: usize,
+    /// Set if an earlier level exceeded its rows, which has removed the other candidates.
+    pub selection: Option<RowSelection>,
 }
 
 /// The candidates that a [`Limit`] keeps.
@@ -125,6 +133,30 @@ impl Limit<'_> {
         uncut
     }
 
+    /// Returns how many of the candidates that are not heavy in `selection` get a row, given their
+    /// ascending `positions`. With the heavy ones, they are at least `capacity`, and at most
+    /// `spare_count` more.
+    pub fn count_kept_positions(
+        &self,
+        selection: RowSelection,
+        heavy_count: usize,
+        positions: &[u32],
+        capacity: usize,
+        max_rank: Rank,
+    ) -> usize {
+        let spare = Limit { selection: None, ..*self }.compute_spare_counts();
+        let heavy_spare = spare.boundaries[selection.heavy_class_count];
+        let light_spare =
+            spare.interpolate(max_rank.get_class(), max_rank.get_fraction()) - heavy_spare;
+        let get_ring_noise = self.draw_ring_noise();
+        let is_kept = |&(index, &position): &(usize, &u32)| {
+            let fraction = get_ring_fraction(position);
+            let spare_count = heavy_spare + fraction * light_spare + get_ring_noise(fraction);
+            heavy_count + index < capacity + (spare_count as usize).min(self.spare_count)
+        };
+        positions.iter().enumerate().take_while(is_kept).count()
+    }
+
     /// Returns how many of `count` candidates up to `max_rank` the spare capacity does not cover.
     pub fn count_regular(&self, count: usize, max_rank: Rank) -> usize {
         if count == 0 {
@@ -137,10 +169,52 @@ impl Limit<'_> {
     }
 
     fn compute_spare_counts(&self) -> SpareCounts {
-        match self.secrets {
-            Some(secrets) if self.spare_count > 0 => self.add_noise_to_baseline(secrets),
-            _ => SpareCounts { boundaries: [0.0; _], split_noise: [0.0; _] },
+        let Some(secrets) = self.secrets.filter(|_| self.spare_count > 0) else {
+            return SpareCounts { boundaries: [0.0; _], split_noise: [0.0; _] };
+        };
+        let mut spare = self.add_noise_to_baseline(secrets);
+        if let Some(RowSelection { heavy_class_count, max_position, .. }) = self.selection {
+            // Only this fraction of the member's own light votes is left, so of their baseline too.
+            let fraction = get_ring_fraction(max_position);
+            let (heavy_spare, noise) =
+                (spare.boundaries[heavy_class_count], self.draw_ring_noise()(fraction));
+            for boundary in &mut spare.boundaries[heavy_class_count..] {
+                *boundary = heavy_spare + fraction * (*boundary - heavy_spare);
+            }
+            let max_spare = self.spare_count as f64;
+            spare.boundaries = spare.boundaries.map(|it| (it + noise).clamp(0.0, max_spare));
         }
+        spare
+    }
+
+    /// Returns the noise for each fraction of the ring, from this epoch's first bucket on.
+    ///
+    /// A prober knows every prefix's bucket, and can move the cut from one bucket to the next. The
+    /// noise resembles further sources in the buckets, and drifts, so that it does not average out.
+    fn draw_ring_noise(&self) -> impl Fn(f64) -> f64 + use<> {
+        let (mut points, mut start) = ([0.0; RING_POINT_COUNT], 0.0);
+        if let Some(secrets) = self.secrets {
+            let (shard, noise_range) = (self.shard as u64, self.spare_count as f64 / 3.0);
+            let offsets = self.draw_drift(secrets, "ring offsets", shard);
+            // The unevenness of the member's own sources would show their number, so a random walk
+            // of secret variance is added to it.
+            let steps = &self.draw_drift(secrets, "ring steps", shard)[..RING_POINT_COUNT];
+            let mean_step = steps.iter().sum::<f64>() / RING_POINT_COUNT as f64;
+            let step_variance = self.draw_uniform(secrets, "ring variance", [0, 0])[0]
+                / f64::from(RING_POINT_COUNT as u32 * DRIFT_PERIOD_COUNT);
+            let mut walk = 0.0;
+            for ((point, offset), step) in points.iter_mut().zip(offsets).zip(steps) {
+                walk += MAX_MASKING_DEVIATION * step_variance.sqrt() * (step - mean_step);
+                *point = noise_range * (walk + CLASS_DRIFT_DEVIATION * offset);
+            }
+            start = f64::from(get_first_bucket(secrets.epoch)) / BUCKET_COUNT as f64;
+        }
+        let interpolate = move |fraction: f64| {
+            let point = (start + fraction) * RING_POINT_COUNT as f64;
+            let [left, right] = [0, 1].map(|it| points[(point as usize + it) % RING_POINT_COUNT]);
+            left + point.fract() * (right - left)
+        };
+        move |fraction| interpolate(fraction) - interpolate(0.0)
     }
 
     /// The noise takes a third of the spare capacity, and the baseline a secret part of the rest.

@@ -6,6 +6,7 @@ mod limit;
 mod partition;
 mod prefixes;
 mod rank;
+mod row_selection;
 mod solver;
 mod tables;
 #[cfg(test)]
@@ -26,6 +27,7 @@ pub use limit::SecretLimits;
 use limit::{Limit, Resource};
 use partition::{Partition, partition_family};
 use rank::{Histogram, Rank};
+use row_selection::SharedOrder;
 
 /// One epoch counts towards a baseline as if it differed by at most this fraction of the spare capacity.
 const MAX_DEVIATION_DIVISOR: usize = 8;
@@ -39,7 +41,7 @@ pub struct Overflow {
     pub dropped_row_count: usize,
 }
 
-/// Encodes `report`, keeping the votes of highest weight where a capacity is exceeded. Prefixes
+/// Encodes `report`, preferring the votes of highest weight where a capacity is exceeded. Prefixes
 /// and ports outside the layout's scope are ignored.
 pub fn build_sketch(layout: &Layout, report: &Report) -> (Sketch, Overflow) {
     build_sketch_in_parallel(layout, &[report], Parallelism::SEQUENTIAL)
@@ -94,6 +96,11 @@ impl<'a> FamilyContext<'a> {
         self.tie_hasher.unwrap_or_else(|| self.layout.get_hasher(level))
     }
 
+    fn get_shared_order(&self) -> SharedOrder {
+        let tie_hasher = self.get_tie_hasher(self.layout.get_root_level());
+        SharedOrder::new(self.layout.bucket_hasher, tie_hasher, self.layout.epoch)
+    }
+
     #[inline]
     fn create_candidate(&self, level: Level, vote: Vote, cell: usize) -> Candidate {
         let prefix = Prefix { level, index: vote.index };
@@ -110,7 +117,7 @@ impl<'a> FamilyContext<'a> {
             _ => self.layout.spare_row_count,
         };
         let shard = self.first_shard + shard_index;
-        Limit { secrets: self.secrets, shard, level, resource, spare_count }
+        Limit { secrets: self.secrets, shard, level, resource, spare_count, selection: None }
     }
 }
 
@@ -278,7 +285,8 @@ fn rank_ports(
         votes.reflection_ports.iter().map(|&port| (layout.locate_reflection_port(port), u64::MAX));
     let candidates = probed.chain(reflected).filter_map(create_candidate).collect();
     let (level, spare_count) = (Level::ALL[0], layout.count_spare_votes());
-    let limit = Limit { secrets, shard, level, resource: Resource::Ports, spare_count };
+    let limit =
+        Limit { secrets, shard, level, resource: Resource::Ports, spare_count, selection: None };
     Ranking::new(
         candidates,
         layout.get_cell_count(),

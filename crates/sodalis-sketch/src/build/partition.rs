@@ -6,6 +6,7 @@
 use super::FamilyContext;
 use super::limit::Resource;
 use super::rank::{CLASS_COUNT, Histogram, Rank};
+use super::row_selection::RowSelection;
 use crate::layout::FamilyLayout;
 use crate::report::Chunk;
 use crate::vectorized::{run_vectorized, visit_positions};
@@ -63,7 +64,7 @@ pub(super) type RowVotes = [Vec<Vote>; Level::ALL.len()];
 
 /// The votes of one shard.
 pub(super) struct Partition {
-    /// The distinct /24s that fit the vote capacity. The first `max_row_count` are the heaviest.
+    /// The distinct /24s that fit the vote capacity. The first `max_row_count` can get a row.
     roots: Vec<RootVote>,
     max_row_count: usize,
     pub root_histogram: Histogram,
@@ -209,11 +210,22 @@ fn rank_roots(context: FamilyContext, shard_index: usize, runs: &[SortedRoots]) 
     select_heaviest(context, &mut roots, cut.kept_count);
     roots.truncate(cut.kept_count);
     let max_row_count = roots.len().min(layout.row_capacity + layout.spare_row_count);
-    select_heaviest(context, &mut roots, max_row_count);
+    let root_histogram = histogram.keep_heaviest(cut.kept_count);
+    if max_row_count < roots.len() {
+        // Only IPv4 has more root votes than rows, and its roots have a table of their own.
+        let limit = context.get_limit(shard_index, layout.get_root_level(), Resource::Rows);
+        let selection =
+            RowSelection::new(limit, &root_histogram, layout.row_capacity, cut.max_rank);
+        let heavy_count = roots.partition_point(|root| selection.is_heavy(root.get_class().into()));
+        let (order, light_roots) = (context.get_shared_order(), &mut roots[heavy_count..]);
+        select_lowest(layout, light_roots, max_row_count - heavy_count, |it| {
+            order.get_position(it)
+        });
+    }
     Partition {
         roots,
         max_row_count,
-        root_histogram: histogram.keep_heaviest(cut.kept_count),
+        root_histogram,
         max_rank: cut.max_rank,
         input_count,
         dropped_vote_count,
@@ -245,11 +257,21 @@ fn select_heaviest(context: FamilyContext, roots: &mut [RootVote], count: usize)
     let Some(class) = roots.get(count).map(|root| root.get_class()) else { return };
     let start = roots.partition_point(|root| root.get_class() < class);
     let end = roots.partition_point(|root| root.get_class() <= class);
-    let roots = &mut roots[start..end];
     let hasher = context.get_tie_hasher(context.layout.get_root_level());
-    let mut keys = hash_roots(context.layout, roots, move |it| hasher.hash_value(it) >> 32 << 32);
+    let get_key = |index| (hasher.hash_value(index) >> 32) as u32;
+    select_lowest(context.layout, &mut roots[start..end], count - start, get_key);
+}
+
+/// Moves the `count` votes whose prefix indices have the lowest keys to the front of `roots`.
+fn select_lowest(
+    layout: &FamilyLayout,
+    roots: &mut [RootVote],
+    count: usize,
+    get_key: impl Fn(u64) -> u32,
+) {
+    let mut keys = hash_roots(layout, roots, |index| u64::from(get_key(index)) << 32);
     keys.iter_mut().zip(&*roots).for_each(|(key, root)| *key |= u64::from(root.0));
-    keys.select_nth_unstable(count - start);
+    keys.select_nth_unstable(count);
     roots.iter_mut().zip(keys).for_each(|(root, key)| *root = RootVote(key as u32));
 }
 

@@ -2,10 +2,11 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::candidates::{Candidate, Ranking, merge_duplicates, select_heaviest};
+use super::candidates::{Candidate, Ranking, merge_duplicates};
 use super::limit::{Limit, Resource};
 use super::partition::{Partition, RowVotes, hash_roots};
 use super::rank::Rank;
+use super::row_selection::RowSelection;
 use super::solver::Solver;
 use super::tables::{Row, write_presence_table, write_role_table, write_row_table};
 use super::{FamilyContext, ShardCounts, set_bit};
@@ -28,13 +29,13 @@ pub(super) fn write_shard(
     for &level in &layout.family.get_levels()[1..] {
         let mut candidates = builder.list_candidates(level, first_parent_row);
         first_parent_row = builder.rows.len();
+        builder.apply_parent_cut(level, &mut candidates);
         let cell_count = builder.rows.len() << layout.child_bits;
         let limit = builder.get_limit(level, Resource::Votes);
         if level.is_host() {
             let limit = (limit, layout.host_capacity);
             builder.add_hosts(level, Ranking::new(candidates, cell_count, limit, builder.max_rank));
         } else {
-            builder.apply_parent_cut(&mut candidates);
             let limit = (limit, layout.source_vote_capacity);
             builder.add_level(level, Ranking::new(candidates, cell_count, limit, builder.max_rank));
         }
@@ -56,8 +57,10 @@ struct ShardBuilder<'a> {
     placements: Vec<(usize, Solver)>,
     /// The keys of sources that have a vote and no row.
     absent_keys: Vec<u64>,
-    /// The lowest cut of the levels so far.
+    /// The lowest cut of the vote capacities so far.
     max_rank: Rank,
+    /// Set once a level has exceeded its rows.
+    selection: Option<RowSelection>,
     counts: ShardCounts,
 }
 
@@ -86,12 +89,13 @@ impl<'a> ShardBuilder<'a> {
             placements,
             absent_keys,
             max_rank,
+            selection: None,
             counts,
         }
     }
 
     fn get_limit(&self, level: Level, resource: Resource) -> Limit<'a> {
-        self.context.get_limit(self.index, level, resource)
+        Limit { selection: self.selection, ..self.context.get_limit(self.index, level, resource) }
     }
 
     /// Returns the votes of `level` whose parents are among the rows from `first_parent_row` on.
@@ -112,7 +116,7 @@ impl<'a> ShardBuilder<'a> {
 
     /// Leaves exactly the candidates up to the parents' cut, which is the part of the baseline that
     /// applies. Otherwise a prober could evict the member's parents, and measure the children's baseline.
-    fn apply_parent_cut(&mut self, candidates: &mut Vec<Candidate>) {
+    fn apply_parent_cut(&mut self, level: Level, candidates: &mut Vec<Candidate>) {
         let count = candidates.len();
         candidates.retain_mut(|candidate| {
             let parent_rank = self.rows[candidate.cell as usize >> self.layout.child_bits].rank;
@@ -120,7 +124,12 @@ impl<'a> ShardBuilder<'a> {
             if !is_lighter {
                 candidate.rank = parent_rank;
             }
-            !is_lighter || candidate.rank <= self.max_rank
+            let is_selected = |selection: RowSelection| {
+                selection.is_heavy(candidate.rank.get_class())
+                    || self.get_position(selection, level, candidate) <= selection.max_position
+            };
+            (!is_lighter || candidate.rank <= self.max_rank)
+                && self.selection.is_none_or(is_selected)
         });
         self.counts.overflow.dropped_vote_count += count - candidates.len();
     }
@@ -145,11 +154,9 @@ impl<'a> ShardBuilder<'a> {
         self.add_absent_rows(level, hash_roots(layout, roots, move |it| hasher.hash_value(it)));
     }
 
-    fn add_level(&mut self, level: Level, ranking: Ranking) {
-        let kept_count = self.allocate_rows(level, &ranking);
+    fn add_level(&mut self, level: Level, mut ranking: Ranking) {
+        let kept_count = self.allocate_rows(level, &mut ranking);
         let Ranking { mut candidates, histogram, dropped_vote_count, .. } = ranking;
-        let candidate_histogram = histogram.keep_heaviest(candidates.len());
-        select_heaviest(&mut candidates, &candidate_histogram, kept_count);
         let row_count = self.add_rows(level, &mut candidates[..kept_count]);
         self.set_votes(
             level,
@@ -188,8 +195,9 @@ impl<'a> ShardBuilder<'a> {
         self.absent_keys = hashes;
     }
 
-    /// Returns how many of the candidates get a row, and takes them from the table's capacity.
-    fn allocate_rows(&mut self, level: Level, ranking: &Ranking) -> usize {
+    /// Moves the candidates that get a row to the front, takes them from the table's capacity, and
+    /// returns their number.
+    fn allocate_rows(&mut self, level: Level, ranking: &mut Ranking) -> usize {
         let table_index = self.layout.get_table_index(level);
         let is_lower = |&lower: &Level| {
             lower > level && !lower.is_host() && self.layout.get_table_index(lower) == table_index
@@ -200,13 +208,45 @@ impl<'a> ShardBuilder<'a> {
             (self.get_limit(level, Resource::Rows), ranking.histogram.sum_counts());
         let table_capacity = self.placements[table_index].0;
         let capacity = table_capacity - self.count_reserved_rows(level, &lower_levels, count);
-        let cut = limit.find_cut(&ranking.histogram, capacity, ranking.max_rank);
         if !lower_levels.is_empty() {
             self.placements[table_index].0 -=
                 limit.count_regular(count, ranking.max_rank).min(capacity);
         }
-        self.max_rank = cut.max_rank;
-        cut.kept_count
+        self.max_rank = ranking.max_rank;
+        if count <= capacity { count } else { self.select_rows(limit, capacity, ranking) }
+    }
+
+    /// Sorts the candidates, the heavy ones first and then by position. Returns how many fit `limit`.
+    fn select_rows(&mut self, limit: Limit, capacity: usize, ranking: &mut Ranking) -> usize {
+        let Ranking { candidates, histogram, .. } = ranking;
+        let selection = RowSelection::new(limit, histogram, capacity, self.max_rank);
+        let find_position = |candidate: &Candidate| {
+            let is_heavy = selection.is_heavy(candidate.rank.get_class());
+            (!is_heavy).then(|| self.get_position(selection, limit.level, candidate))
+        };
+        // The descendants of one prefix have its position. Their hashes change with the epoch.
+        candidates.sort_by_cached_key(|candidate| (find_position(candidate), candidate.hash));
+        let positions = Vec::from_iter(candidates.iter().filter_map(find_position));
+        let heavy_count = candidates.len() - positions.len();
+        let light_count =
+            limit.count_kept_positions(selection, heavy_count, &positions, capacity, self.max_rank);
+        if heavy_count + light_count < histogram.sum_counts() {
+            let max_position = positions[..light_count].last().copied().unwrap_or(0);
+            self.selection = Some(RowSelection { max_position, ..selection });
+        }
+        heavy_count + light_count
+    }
+
+    fn get_prefix(&self, level: Level, candidate: &Candidate) -> Prefix {
+        let (cell, child_bits) = (candidate.cell as usize, self.layout.child_bits);
+        match level.get_parent() {
+            None => Prefix { level, index: self.layout.get_root_index(self.index, cell) },
+            Some(_) => self.rows[cell >> child_bits].prefix.get_child(cell % (1 << child_bits)),
+        }
+    }
+
+    fn get_position(&self, selection: RowSelection, level: Level, candidate: &Candidate) -> u32 {
+        selection.get_position(self.context.get_shared_order(), self.get_prefix(level, candidate))
     }
 
     /// Returns the rows that `level`, with `count` candidates, leaves to the `lower_levels` of its
@@ -238,17 +278,13 @@ impl<'a> ShardBuilder<'a> {
     /// Adds the rows that fit. Moves the candidates that got one to the front, and returns
     /// their number.
     fn add_rows(&mut self, level: Level, candidates: &mut [Candidate]) -> usize {
-        let (key_hasher, child_bits) = (self.key_hasher, self.layout.child_bits);
+        let key_hasher = self.key_hasher;
         let get_key = |candidate: &Candidate| key_hasher.hash_value(candidate.hash);
         let solver = &mut self.placements[self.layout.get_table_index(level)].1;
         let row_count = solver.insert_heaviest(candidates, get_key, Candidate::get_sort_key);
         self.rows.reserve(row_count);
-        for candidate @ &Candidate { attributes, cell, rank, .. } in &candidates[..row_count] {
-            let (key, cell) = (get_key(candidate), cell as usize);
-            let prefix = match level.get_parent() {
-                None => Prefix { level, index: self.layout.get_root_index(self.index, cell) },
-                Some(_) => self.rows[cell >> child_bits].prefix.get_child(cell % (1 << child_bits)),
-            };
+        for candidate @ &Candidate { attributes, rank, .. } in &candidates[..row_count] {
+            let (prefix, key) = (self.get_prefix(level, candidate), get_key(candidate));
             self.rows.push(Row { prefix, key, children: [0; _], attributes, rank });
         }
         row_count

@@ -22,16 +22,17 @@ fn create_member(number: u64, shard: usize) -> Member {
 }
 
 #[test]
-fn heaviest_rows_of_the_stated_capacity_are_kept() {
+fn stated_capacity_of_rows_is_kept_with_the_heaviest_eighth() {
     for number in 0..12 {
         let mut member = create_member(number, IPV4_SHARD);
         let (mut report, sources) = (Report::default(), member.list_probes(8192));
         for (index, &source) in sources.iter().enumerate() {
-            add_prefix(&mut report, source, LIGHT_WEIGHT + RECORD_WEIGHT * u64::from(index < 4096));
+            add_prefix(&mut report, source, LIGHT_WEIGHT + RECORD_WEIGHT * u64::from(index < 512));
         }
         let shard = member.run_epoch(report);
-        assert_eq!(count_rows(&member.layout, (IPV4_SHARD, &shard), &sources[..4096]), 4096);
-        assert!(count_rows(&member.layout, (IPV4_SHARD, &shard), &sources) <= 4096 + 1280);
+        assert_eq!(count_rows(&member.layout, (IPV4_SHARD, &shard), &sources[..512]), 512);
+        let row_count = count_rows(&member.layout, (IPV4_SHARD, &shard), &sources);
+        assert!((4096..=4096 + 1280).contains(&row_count), "row_count={row_count}");
     }
 }
 
@@ -59,22 +60,23 @@ fn ipv6_reports_within_the_stated_capacity_lose_nothing() {
 }
 
 #[test]
-fn scattered_ipv6_sources_keep_2200_votes() {
+fn scattered_ipv6_sources_keep_2200_votes_with_the_heaviest_256() {
     for number in 0..6 {
         let mut member = create_member(number, IPV6_SHARD);
         let sources =
             Vec::from_iter((0..5000).map(|index| get_scattered_source(&member.layout, index)));
         let mut report = Report::default();
         for (index, &source) in sources.iter().enumerate() {
-            add_prefix(&mut report, source, LIGHT_WEIGHT + RECORD_WEIGHT * u64::from(index < 2200));
+            add_prefix(&mut report, source, LIGHT_WEIGHT + RECORD_WEIGHT * u64::from(index < 256));
         }
         let shard = member.run_epoch(report);
-        let parents = Vec::from_iter(
-            sources[..2200].iter().map(|it| it.get_ancestor(crate::Level::V6Slash40)),
-        );
+        let parents =
+            Vec::from_iter(sources.iter().map(|it| it.get_ancestor(crate::Level::V6Slash40)));
         let rows =
             read_field(&member.layout, (IPV6_SHARD, &shard), &parents, crate::RowField::Children);
-        assert!(rows.chunks(4).all(|row| row == [1, 0, 0, 0]), "number={number}");
+        let has_vote = |row: &&[u64]| **row == [1, 0, 0, 0];
+        assert_eq!(rows.chunks(4).take(256).filter(has_vote).count(), 256, "number={number}");
+        assert!(rows.chunks(4).filter(has_vote).count() >= 2200, "number={number}");
     }
 }
 

@@ -28,11 +28,17 @@ const fn create_prober(
     }
 }
 
-const PROBERS: [Prober; 13] = [
+const PROBERS: [Prober; 17] = [
     create_prober("IPv4 rows, light", IPV4_SHARD, probe_light),
     create_prober("IPv4 rows, heavy minus light", IPV4_SHARD, probe_heavy_and_light),
     create_prober("IPv4 rows, around the usual weights", IPV4_SHARD, probe_around_mode),
     create_prober("IPv4 /28 rows, without the member's /24s", IPV4_SHARD, probe_children),
+    create_prober("IPv4 rows, at any position", IPV4_SHARD, probe_any_positions),
+    create_prober("IPv4 hosts", IPV4_SHARD, probe_hosts),
+    create_prober("IPv4 hosts, without the member's /24s", IPV4_SHARD, |member| {
+        fill_hosts(member, FILLING_COUNT * 4)
+    }),
+    create_prober("IPv6 hosts", IPV6_SHARD, probe_hosts),
     create_prober("IPv4 votes", IPV4_SHARD, probe_ipv4_votes),
     create_prober("IPv6 rows, light", IPV6_SHARD, probe_light),
     create_prober("IPv6 rows, heavy minus light", IPV6_SHARD, probe_heavy_and_light),
@@ -44,22 +50,45 @@ const PROBERS: [Prober; 13] = [
     create_prober("Ports", PORT_SHARD, probe_ports),
 ];
 
-fn fill_rows(member: &mut Member, weight: u64) -> f64 {
-    member.probe_rows(&member.list_probes(FILLING_COUNT), weight)
+fn fill_rows(member: &mut Member, end: OrderEnd, weight: u64) -> f64 {
+    member.probe_rows(&member.list_probes_at(end, FILLING_COUNT), weight)
 }
 
 fn probe_light(member: &mut Member) -> f64 {
-    fill_rows(member, LIGHT_WEIGHT)
+    fill_rows(member, OrderEnd::Last, LIGHT_WEIGHT)
+}
+
+fn probe_any_positions(member: &mut Member) -> f64 {
+    member.probe_rows(&member.list_probes(FILLING_COUNT), LIGHT_WEIGHT)
+}
+
+/// Exceeds the capacity for hosts, and no other.
+fn probe_hosts(member: &mut Member) -> f64 {
+    fill_hosts(member, if member.shard == IPV6_SHARD { 300 } else { 2400 })
+}
+
+/// Votes for all hosts in one child of each of `source_count` sources, and counts those that are kept.
+fn fill_hosts(member: &mut Member, source_count: u64) -> f64 {
+    let child_count = 1 << get_family(&member.layout, member.shard).child_bits;
+    let (mut report, sources) = (Report::default(), member.list_probes(source_count));
+    for source in &sources {
+        for child in 0..child_count {
+            add_prefix(&mut report, source.get_child(0).get_child(child), LIGHT_WEIGHT);
+        }
+    }
+    let shard = member.run_epoch(report);
+    list_named_hosts(&member.layout, (member.shard, &shard), &sources).len() as f64
 }
 
 /// A secret capacity alone would cancel in this difference.
 fn probe_heavy_and_light(member: &mut Member) -> f64 {
-    fill_rows(member, HEAVY_WEIGHT) - fill_rows(member, LIGHT_WEIGHT)
+    fill_rows(member, OrderEnd::First, HEAVY_WEIGHT) - probe_light(member)
 }
 
 /// So would most decoys whose weights differ from those of real sources.
 fn probe_around_mode(member: &mut Member) -> f64 {
-    fill_rows(member, 13 * RECORD_WEIGHT) - fill_rows(member, 9 * RECORD_WEIGHT)
+    fill_rows(member, OrderEnd::First, 13 * RECORD_WEIGHT)
+        - fill_rows(member, OrderEnd::First, 9 * RECORD_WEIGHT)
 }
 
 /// Evicts the member's sources with heavy probes, and counts the rows of their light children.

@@ -1,7 +1,7 @@
 //! Probers that estimate a member's number of sources despite its secret limits.
 //! `docs/concepts/privacy.md` documents each of them.
 
-use super::long_runs::{Table, count_sources, test_forged_source};
+use super::long_runs::{Table, list_sources, test_forged_source};
 use super::member::*;
 use crate::Parallelism;
 
@@ -49,7 +49,7 @@ fn prober_estimates_the_source_count_by_forging_the_published_sources() {
 #[test]
 fn prober_estimates_the_source_count_by_raising_the_baseline() {
     assert_prober_beats_guessing(MAX_SOURCE_COUNT, |key, count| {
-        let table = Table::new(key, IPV4_SHARD, count_sources(count));
+        let table = Table::new(key, IPV4_SHARD, list_sources(count));
         table.learn_baseline(360, 0).raise_baseline(3600)
     });
 }
@@ -57,16 +57,16 @@ fn prober_estimates_the_source_count_by_raising_the_baseline() {
 #[test]
 fn prober_estimates_a_source_count_above_the_cap_of_the_baseline() {
     assert_prober_beats_guessing(3 * MAX_SOURCE_COUNT, |key, count| {
-        Table::new(key, IPV4_SHARD, count_sources(count)).learn_baseline(360, 0).average_readings(1)
+        Table::new(key, IPV4_SHARD, list_sources(count)).learn_baseline(360, 0).average_readings(1)
     });
 }
 
 #[test]
 fn prober_estimates_a_change_of_the_source_count() {
     assert_prober_beats_guessing(MAX_SOURCE_COUNT, |key, added_count| {
-        let mut table = Table::new(key, IPV4_SHARD, count_sources(200)).learn_baseline(100, 0);
+        let mut table = Table::new(key, IPV4_SHARD, list_sources(200)).learn_baseline(100, 0);
         let reading = table.average_readings(1);
-        table.sources = count_sources(200 + added_count);
+        table.sources = list_sources(200 + added_count);
         reading - table.average_readings(1)
     });
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use super::member::*;
 use crate::build::limit::{Limit, Resource};
 use crate::build::rank::{Histogram, Rank};
-use crate::hash::mix_bits;
+use crate::build::row_selection::{RowSelection, SharedOrder, get_first_bucket};
+use crate::hash::{Hasher, mix_bits};
 use crate::{CountBaselines, Level, Parallelism, SecretLimits};
 
 const CAPACITY: usize = 4096;
@@ -16,10 +17,20 @@ fn get_class(weight: u64) -> usize {
     Rank::new(weight as u32, 0).get_class()
 }
 
-pub fn count_sources(source_count: u64) -> Histogram {
-    Histogram::from_ranks(
-        (0..source_count).map(|index| Rank::new(get_ordinary_weight(index) as u32, 0)),
-    )
+/// The prefix indices and weight classes of a member's ordinary sources.
+pub type Sources = Vec<(u64, usize)>;
+
+pub fn list_sources(source_count: u64) -> Sources {
+    let layout = create_layout(0);
+    let create_source = |index| {
+        let source = get_source(&layout, IPV4_SHARD, FIRST_ORDINARY_NUMBER + index);
+        (source.index, get_class(get_ordinary_weight(index)))
+    };
+    (0..source_count).map(create_source).collect()
+}
+
+fn count_classes(sources: &Sources) -> Histogram {
+    Histogram::from_ranks(sources.iter().map(|&(_, class)| Rank::from_fraction(class, 0.0)))
 }
 
 /// One level of the sources of one shard.
@@ -29,13 +40,14 @@ pub struct Table {
     level: Level,
     spare_count: usize,
     baselines: Arc<CountBaselines>,
-    pub sources: Histogram,
+    pub sources: Sources,
     epoch: u64,
     probe_weight: u64,
+    bucket_hasher: Hasher,
 }
 
 impl Table {
-    pub fn new(key: Option<[u8; 32]>, shard: usize, sources: Histogram) -> Self {
+    pub fn new(key: Option<[u8; 32]>, shard: usize, sources: Sources) -> Self {
         let level = if shard == IPV6_SHARD { Level::V6Slash48 } else { Level::V4Slash24 };
         let spare_count = get_family(&create_layout(0), shard).spare_row_count;
         let baselines = Arc::new(CountBaselines::default().redistribute_shards([16, 1]));
@@ -48,12 +60,13 @@ impl Table {
             sources,
             epoch: 1 << 27,
             probe_weight: LIGHT_WEIGHT,
+            bucket_hasher: get_family(&create_layout(0), shard).bucket_hasher,
         }
     }
 
     /// Runs epochs in which a prober adds `probe_count` heavy sources, and stays within the capacity.
     pub fn learn_baseline(mut self, epoch_count: u64, probe_count: u32) -> Self {
-        let mut histogram = self.sources.clone();
+        let mut histogram = count_classes(&self.sources);
         histogram.0[get_class(HEAVY_WEIGHT)] += probe_count;
         let baseline =
             &mut Arc::make_mut(&mut self.baselines).shards[self.shard][self.level as usize];
@@ -64,23 +77,35 @@ impl Table {
     }
 
     /// Returns the rows of the probes in the next epoch, beside `sources`.
-    fn take_reading(&mut self, sources: &Histogram) -> f64 {
+    fn take_reading(&mut self, sources: &Sources) -> f64 {
+        self.take_reading_at(sources, get_first_bucket(self.epoch + 1).wrapping_sub(1))
+    }
+
+    /// Likewise if all probes are in `bucket`, so that the sources before it get their rows first.
+    fn take_reading_at(&mut self, sources: &Sources, bucket: u8) -> f64 {
         self.epoch += 1;
         let (epoch, baselines) = (self.epoch, &self.baselines);
         let secrets = self.key.map(|key| SecretLimits::from_parts(&key, epoch, baselines.clone()));
         let Self { shard, level, spare_count, .. } = *self;
-        let limit = Limit {
-            secrets: secrets.as_ref(),
-            shard,
-            level,
-            resource: Resource::Rows,
-            spare_count,
+        let (secrets, resource) = (secrets.as_ref(), Resource::Rows);
+        let limit = Limit { secrets, shard, level, resource, spare_count, selection: None };
+        let mut histogram = count_classes(sources);
+        histogram.0[get_class(self.probe_weight)] += FILLING_COUNT;
+        let selection = RowSelection::new(limit, &histogram, CAPACITY, Rank::MAX);
+
+        let tie_hasher = secrets.map_or(self.bucket_hasher, SecretLimits::create_tie_hasher);
+        let order = SharedOrder::new(self.bucket_hasher, tie_hasher, epoch);
+        // The probes are at the very end of their bucket, which favours the prober.
+        let probe_position =
+            u32::from(bucket.wrapping_sub(get_first_bucket(epoch))) << 24 | 0xff_ffff;
+        let is_earlier = |&&(index, class): &&(u64, usize)| {
+            selection.is_heavy(class) || order.get_position(index) <= probe_position
         };
-        let mut histogram = sources.clone();
-        let class = get_class(self.probe_weight);
-        histogram.0[class] += FILLING_COUNT;
-        limit.find_cut(&histogram, CAPACITY, Rank::MAX).kept_count as f64
-            - f64::from(sources.0[..class].iter().sum::<u32>())
+        // The candidates up to the capacity are kept at any position.
+        let positions = vec![probe_position; spare_count];
+        let spare_row_count =
+            limit.count_kept_positions(selection, CAPACITY, &positions, CAPACITY, Rank::MAX);
+        (CAPACITY + spare_row_count - sources.iter().filter(is_earlier).count()) as f64
     }
 
     pub fn average_readings(&mut self, epoch_count: u64) -> f64 {
@@ -93,7 +118,10 @@ impl Table {
         let mut table = self.learn_baseline(epoch_count, 3000);
         let light_reading = table.average_readings(60);
         table.probe_weight = HEAVY_WEIGHT / 2;
-        table.average_readings(60) - light_reading
+        let sources = table.sources.clone();
+        let read_first_bucket =
+            |_| table.take_reading_at(&sources, get_first_bucket(table.epoch + 1));
+        (0..60).map(read_first_bucket).sum::<f64>() / 60.0 - light_reading
     }
 }
 
@@ -119,12 +147,9 @@ fn test_chosen_source(
 ) -> f64 {
     compute_accuracy(run_members(member_count, |number| {
         let (key, is_reported) = (has_secrets.then(|| create_key(number)), number % 2);
-        let sources = count_sources(if shard == IPV6_SHARD { 60 } else { 200 } + is_reported);
-        let old_sources = if is_new {
-            count_sources(sources.sum_counts() as u64 - is_reported)
-        } else {
-            sources.clone()
-        };
+        let sources = list_sources(if shard == IPV6_SHARD { 60 } else { 200 } + is_reported);
+        let old_sources =
+            if is_new { list_sources(sources.len() as u64 - is_reported) } else { sources.clone() };
         let mut table = Table::new(key, shard, old_sources).learn_baseline(100, 0);
         let reference = if is_new { table.average_readings(epoch_count) } else { 0.0 };
         table.sources = sources;
@@ -135,7 +160,7 @@ fn test_chosen_source(
 /// The prober forges the chosen source in every second epoch, which adds a row unless it is reported.
 pub fn test_forged_source(shard: usize, member_count: u64, epoch_count: u64) -> f64 {
     compute_accuracy(run_members(member_count, |number| {
-        let (sources, with_source) = (count_sources(60 + number % 2), count_sources(61));
+        let (sources, with_source) = (list_sources(60 + number % 2), list_sources(61));
         let mut table =
             Table::new(Some(create_key(number)), shard, sources.clone()).learn_baseline(100, 0);
         let take_pair = |_| table.take_reading(&sources) - table.take_reading(&with_source);
@@ -146,12 +171,49 @@ pub fn test_forged_source(shard: usize, member_count: u64, epoch_count: u64) -> 
 #[test]
 fn cut_of_a_limit_is_what_a_built_shard_shows() {
     let mut member = Member::new(Some(create_key(0)), IPV4_SHARD, 300).learn_baselines();
-    let mut table = Table::new(member.key, IPV4_SHARD, count_sources(300));
+    let mut table = Table::new(member.key, IPV4_SHARD, list_sources(300));
     (table.baselines, table.epoch) = (member.baselines.clone(), member.layout.epoch);
-    let probes = member.list_probes(FILLING_COUNT.into());
     for _ in 0..5 {
-        assert_eq!(member.probe_rows(&probes, LIGHT_WEIGHT), table.average_readings(1));
+        // A shard has too few /24s in one bucket, so the real probes are in the last two.
+        let probes = member.list_probes_at(OrderEnd::Last, FILLING_COUNT.into());
+        let difference = member.probe_rows(&probes, LIGHT_WEIGHT) - table.average_readings(1);
+        assert!(difference.abs() < 40.0, "difference={difference}");
     }
+}
+
+/// The prober knows all other sources, and alternates the cut between both ends of the chosen
+/// source's bucket.
+fn test_chosen_bucket(has_secrets: bool, shard: usize, member_count: u64, epoch_count: u64) -> f64 {
+    compute_accuracy(run_members(member_count, |number| {
+        let (key, sources) =
+            (has_secrets.then(|| create_key(number)), list_sources(60 + number % 2));
+        let mut table = Table::new(key, shard, sources.clone()).learn_baseline(100, 0);
+        // Only the sources that are no heavier than the probes are selected by their buckets.
+        table.probe_weight = HEAVY_WEIGHT;
+        let bucket = table.bucket_hasher.hash_value(list_sources(61)[60].0) as u8;
+        let take_pair = |_| {
+            table.take_reading_at(&sources, bucket)
+                - table.take_reading_at(&sources, bucket.wrapping_sub(1))
+        };
+        ((number % 2) as f64, (0..epoch_count / 2).map(take_pair).sum())
+    }))
+}
+
+#[test]
+fn bucket_of_a_chosen_source_shows_it_only_without_secret_limits() {
+    assert_eq!(test_chosen_bucket(false, IPV6_SHARD, 100, 20), 1.0);
+    let accuracy = test_chosen_bucket(true, IPV6_SHARD, 100, 200);
+    assert!(accuracy < 0.62, "accuracy={accuracy}");
+}
+
+/// Returns how unevenly the readings are distributed over the ring, which grows with the sources.
+fn measure_unevenness(mut table: Table, epoch_count: u64) -> f64 {
+    table.probe_weight = HEAVY_WEIGHT;
+    let (sources, mut sums) = (table.sources.clone(), [0.0; 8]);
+    for point in (0..sums.len()).cycle().take(epoch_count as usize) {
+        sums[point] += table.take_reading_at(&sources, 32 * point as u8);
+    }
+    (0..sums.len()).map(|point| (sums[point] - sums[(point + 1) % sums.len()]).powi(2)).sum()
 }
 
 #[test]
@@ -176,9 +238,9 @@ fn chosen_source_shows_only_without_secret_limits() {
 fn estimate_change(shard: usize, member_count: u64, epoch_count: u64) -> f64 {
     let squares = run_members(member_count, |number| {
         let mut table =
-            Table::new(Some(create_key(number)), shard, count_sources(200)).learn_baseline(100, 0);
+            Table::new(Some(create_key(number)), shard, list_sources(200)).learn_baseline(100, 0);
         let before = table.average_readings(epoch_count);
-        table.sources = count_sources(220);
+        table.sources = list_sources(220);
         (0.0, (before - table.average_readings(epoch_count) - 20.0).powi(2))
     });
     (squares.iter().map(|pair| pair.1).sum::<f64>() / member_count as f64).sqrt()
@@ -198,6 +260,8 @@ fn measure_long_probers() {
             let accuracies = [false, true]
                 .map(|is_new| test_chosen_source(true, shard, is_new, member_count, epoch_count));
             println!("shard {shard}, {epoch_count} epochs: steady and new source {accuracies:?}");
+            let accuracy = test_chosen_bucket(true, shard, member_count, epoch_count);
+            println!("shard {shard}, {epoch_count} epochs: both ends of a bucket {accuracy}");
         }
         println!("shard {shard}, a day: forged source {}", test_forged_source(shard, 100, 8640));
         let errors = [1, 60, 2160].map(|epoch_count| estimate_change(shard, 100, epoch_count));
@@ -209,7 +273,7 @@ fn measure_long_probers() {
                     (
                         count as f64,
                         take_reading(
-                            Table::new(Some(create_key(number)), shard, count_sources(count)),
+                            Table::new(Some(create_key(number)), shard, list_sources(count)),
                             count,
                         ),
                     )
@@ -234,13 +298,16 @@ fn measure_long_probers() {
                     let mut table = table.learn_baseline(100, 0);
                     // The member's sources that the prober also forges take no rows of their own.
                     let mut take_pair =
-                        || table.take_reading(&count_sources(0)) - table.average_readings(1);
+                        || table.take_reading(&list_sources(0)) - table.average_readings(1);
                     (0..pair_count).map(|_| take_pair()).sum()
                 },
             );
         }
         print_errors("three times the sources", 3 * max_count, &|table, _| {
             table.learn_baseline(8640, 0).average_readings(360)
+        });
+        print_errors("unevenness of 8,640 readings", max_count, &|table, _| {
+            measure_unevenness(table.learn_baseline(100, 0), 8640)
         });
         for epoch_count in [360, 8640] {
             print_errors(
@@ -254,11 +321,11 @@ fn measure_long_probers() {
 
 /// Returns the variance of consecutive readings, if each of the sources is absent in half of the epochs.
 fn measure_variance(mut table: Table, source_count: u64, epoch_count: u64) -> f64 {
+    let all_sources = list_sources(2 * source_count);
     let mut take_reading = || {
         let is_active = |&index: &u64| mix_bits(mix_bits(table.epoch) ^ index).is_multiple_of(2);
-        let weights = (0..2 * source_count).filter(is_active).map(get_ordinary_weight);
-        let sources = Histogram::from_ranks(weights.map(|weight| Rank::new(weight as u32, 0)));
-        table.take_reading(&sources)
+        let indices = (0..2 * source_count).filter(is_active);
+        table.take_reading(&indices.map(|index| all_sources[index as usize]).collect())
     };
     (0..epoch_count / 2).map(|_| (take_reading() - take_reading()).powi(2)).sum::<f64>()
         / epoch_count as f64

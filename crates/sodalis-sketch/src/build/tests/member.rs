@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::build::row_selection::SharedOrder;
 use crate::hash::mix_bits;
 use crate::layout::{FamilyLayout, RowField};
 use crate::{
@@ -82,6 +83,35 @@ pub fn count_rows(layout: &Layout, shard: (usize, &Shard), sources: &[Prefix]) -
     words.iter().map(|word| word.count_ones()).sum()
 }
 
+/// Returns the hosts in the voted `sources` that `shard` has a vote for.
+pub fn list_named_hosts(
+    layout: &Layout,
+    shard: (usize, &Shard),
+    sources: &[Prefix],
+) -> Vec<Prefix> {
+    let list_set_bits = |prefixes: &[Prefix], field| {
+        let words = if prefixes.is_empty() {
+            Vec::new()
+        } else {
+            read_field(layout, shard, prefixes, field)
+        };
+        (0..64 * words.len()).filter(move |bit| words[bit / 64] >> (bit % 64) & 1 == 1)
+    };
+    let child_count = 1 << get_family(layout, shard.0).child_bits;
+    let list_children = |parents: Vec<Prefix>| {
+        let cells = list_set_bits(&parents, RowField::Children);
+        Vec::from_iter(cells.map(|cell| parents[cell / child_count].get_child(cell % child_count)))
+    };
+    let stored = list_set_bits(sources, RowField::Presence).map(|index| sources[index]);
+    list_children(list_children(stored.collect()))
+}
+
+#[derive(Clone, Copy)]
+pub enum OrderEnd {
+    First,
+    Last,
+}
+
 pub struct Member {
     /// Without a key, it uses no spare capacity.
     pub key: Option<[u8; 32]>,
@@ -141,6 +171,24 @@ impl Member {
         sources.iter().for_each(|&source| add_prefix(&mut report, source, weight));
         let shard = self.run_epoch(report);
         count_rows(&self.layout, (self.shard, &shard), sources).into()
+    }
+
+    /// Returns the probes that are at one `end` of the next epoch's order of rows.
+    pub fn list_probes_at(&self, end: OrderEnd, count: u64) -> Vec<Prefix> {
+        let family = get_family(&self.layout, self.shard);
+        let order =
+            SharedOrder::new(family.bucket_hasher, family.bucket_hasher, self.layout.epoch + 1);
+        let numbers = match self.shard {
+            IPV6_SHARD => 0..1 << 16,
+            _ => 2 * FIRST_ORDINARY_NUMBER..family.cell_count as u64,
+        };
+        let mut probes = Vec::from_iter(numbers.map(|it| get_source(&self.layout, self.shard, it)));
+        probes.select_nth_unstable_by_key(count as usize, |probe| match end {
+            OrderEnd::First => order.get_position(probe.index),
+            OrderEnd::Last => !order.get_position(probe.index),
+        });
+        probes.truncate(count as usize);
+        probes
     }
 
     pub fn list_probes(&self, count: u64) -> Vec<Prefix> {

@@ -3,6 +3,7 @@
 //! The ignored tests print the figures of `docs/concepts/privacy.md`:
 //! `cargo test --release -p sodalis-sketch measure -- --ignored --nocapture`.
 
+mod botnets;
 mod capacities;
 mod counts;
 mod documented_limits;
