@@ -21,6 +21,7 @@ mod heap_reserve;
 pub mod http;
 mod metrics;
 mod outbox;
+mod priority_sources;
 mod process;
 mod results;
 mod scheduler;

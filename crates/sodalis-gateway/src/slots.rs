@@ -22,11 +22,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Gateway;
 use super::abstention::AbstentionCause;
 use super::delivery::ReceiptStream;
+use super::priority_sources::prioritize_new_sources;
 
 /// What an upload needs that does not depend on the report.
 pub(super) struct PreparedUpload {
     builder: Arc<SubmissionBuilder>,
     upload: ScheduledUpload<UploadPart>,
+    _priority_task: AbortOnDropHandle<Option<()>>,
 }
 
 /// A submission that is being built. Dropping it cancels the shards that have not been started.
@@ -76,7 +78,13 @@ impl Gateway {
                 .stagger_slots(configuration, &self.member, node_rate)
                 .defer_late_slot(*self.missed_late_slot_count.lock(), &configuration.timing);
         let upload = ScheduledUpload::new(schedule, builder.create_filler());
-        PreparedUpload { builder: Arc::new(builder), upload }
+        let builder = Arc::new(builder);
+        let task = prioritize_new_sources(self.host.clone(), self.ledger.clone(), builder.clone());
+        PreparedUpload {
+            builder,
+            upload,
+            _priority_task: AbortOnDropHandle::new(tokio::spawn(task)),
+        }
     }
 
     /// Defers the late slot only while no result is published without this member. Every group sees
@@ -135,7 +143,7 @@ impl Gateway {
     /// Returns the submission whose header it has sent, or why there is none.
     async fn run_slots(
         self: &Arc<Self>,
-        PreparedUpload { builder, upload }: &mut PreparedUpload,
+        PreparedUpload { builder, upload, .. }: &mut PreparedUpload,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
     ) -> Result<(Box<BuiltSubmission>, ReceiptStream), AbstentionCause> {
         let epoch = builder.epoch;

@@ -6,6 +6,8 @@
 use std::fmt;
 use std::ops::Range;
 
+use foldhash::HashSet;
+
 use crate::activity::SummaryWords;
 use crate::hash::Hasher;
 use crate::ribbon::RIBBON_WIDTH;
@@ -17,6 +19,8 @@ const CELLS_PER_VOTE: usize = 13;
 const IPV6_SOURCES_PER_ROW: usize = 8;
 /// A member's host votes, as a multiple of its rows in one table.
 const HOSTS_PER_ROW: usize = 8;
+/// At most one in this many rows goes to new sources ahead of their turn.
+const ROWS_PER_PRIORITY_ROW: usize = 4;
 /// Spare rows come in whole blocks, so a small table has none.
 const SPARE_ROWS_PER_BLOCK: usize = 32;
 
@@ -62,6 +66,25 @@ impl Layout {
             families: [Family::Ipv4, Family::Ipv6].map(create_family),
             activity: ActivityLayout { port_count: usize::from(parameters.max_probed_port) + 1 },
         }
+    }
+
+    /// Returns a layout in which the `sources` of [`crate::Findings::list_new_sources_without_rows`]
+    /// are first in the shared order of rows. If they are too many, it takes a sample on which all
+    /// members agree. The groups read a sketch of this layout like any other.
+    #[must_use]
+    pub fn with_priority_sources(mut self, sources: &[Prefix]) -> Self {
+        for family in &mut self.families {
+            let sources =
+                sources.iter().filter(|it| family.family.get_levels().contains(&it.level));
+            let mut ranks = Vec::from_iter(sources.map(|&it| (family.hash_prefix(it), it.index)));
+            let max_count = family.shard_count * family.row_capacity / ROWS_PER_PRIORITY_ROW;
+            if ranks.len() > max_count {
+                ranks.select_nth_unstable(max_count);
+            }
+            family.priority_sources =
+                ranks.iter().take(max_count).map(|&(_, index)| index).collect();
+        }
+        self
     }
 
     /// Returns the number of shards: the IPv4 shards, the IPv6 shards and the activity block.
@@ -190,6 +213,8 @@ pub struct FamilyLayout {
     /// Assigns the prefixes to the buckets of the order in which they get rows.
     pub(crate) bucket_hasher: Hasher,
     pub(crate) epoch: u64,
+    /// The indices of the sources that precede all buckets.
+    pub(crate) priority_sources: HashSet<u64>,
     level_hashers: Vec<Hasher>,
 }
 
@@ -261,6 +286,7 @@ impl FamilyLayout {
             shard_hasher: Hasher::new(key, 0, "shard"),
             bucket_hasher: Hasher::new(key, 0, "bucket"),
             epoch,
+            priority_sources: HashSet::default(),
             level_hashers: (0..Level::ALL.len())
                 .map(|level| create_hasher(format!("level {level}")))
                 .collect(),

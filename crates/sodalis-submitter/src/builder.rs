@@ -1,7 +1,7 @@
 //! Turns a report into a submission, shard by shard, in the order of the slots.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sodalis_protocol::submission::{choose_sharing, compute_share_context};
@@ -9,7 +9,7 @@ use sodalis_protocol::{
     Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey, Triple,
 };
 use sodalis_sketch::{
-    CountBaselines, Layout, Level, Overflow, Parallelism, Report, SecretLimits, Sharing,
+    CountBaselines, Layout, Level, Overflow, Parallelism, Prefix, Report, SecretLimits, Sharing,
     SketchBuilder, SplitShard, create_filler_shard, split_shard,
 };
 
@@ -49,6 +49,8 @@ pub struct SubmissionBuilder {
     pub primaries: Triple,
     member: Name,
     layout: Layout,
+    /// The result of [`Self::set_priority_sources`].
+    prioritized_layout: OnceLock<Layout>,
     sharing: Sharing,
     context: [u8; 32],
 }
@@ -57,6 +59,7 @@ impl SubmissionBuilder {
     pub fn new(consortium: Arc<Consortium>, member: Name, epoch: Epoch, primaries: Triple) -> Self {
         Self {
             layout: consortium.get_configuration(epoch).create_layout(epoch),
+            prioritized_layout: OnceLock::new(),
             sharing: choose_sharing(consortium.get_configuration(epoch), &member, primaries),
             context: compute_share_context(&consortium, epoch, &member),
             consortium,
@@ -64,6 +67,11 @@ impl SubmissionBuilder {
             primaries,
             member,
         }
+    }
+
+    /// Makes later builds prefer the rows of `sources`; see [`Layout::with_priority_sources`].
+    pub fn set_priority_sources(&self, sources: &[Prefix]) {
+        self.prioritized_layout.get_or_init(|| self.layout.clone().with_priority_sources(sources));
     }
 
     /// Returns a part without votes for each slot. No group can tell it from a real one.
@@ -98,7 +106,8 @@ impl SubmissionBuilder {
         let parallelism = parallelism.limit_to_elements(vote_count);
         let limit_key = self.find_signing_key(keyring)?.derive_secret(LIMIT_KEY_CONTEXT);
         let secrets = SecretLimits::new(&self.layout, &limit_key, baselines.lock().clone());
-        let sketch = SketchBuilder::new(&self.layout, &[report], Some(secrets), parallelism);
+        let layout = self.prioritized_layout.get().unwrap_or(&self.layout);
+        let sketch = SketchBuilder::new(layout, &[report], Some(secrets), parallelism);
         let build_shard =
             |index| split_shard(&sketch.build_shard(index), self.sharing, &self.context);
         let mut order = self.layout.list_upload_order();

@@ -96,9 +96,9 @@ impl<'a> FamilyContext<'a> {
         self.tie_hasher.unwrap_or_else(|| self.layout.get_hasher(level))
     }
 
-    fn get_shared_order(&self) -> SharedOrder {
+    fn get_shared_order(&self) -> SharedOrder<'a> {
         let tie_hasher = self.get_tie_hasher(self.layout.get_root_level());
-        SharedOrder::new(self.layout.bucket_hasher, tie_hasher, self.layout.epoch)
+        SharedOrder::new(self.layout, tie_hasher, self.layout.epoch)
     }
 
     #[inline]

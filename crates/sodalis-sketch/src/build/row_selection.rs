@@ -3,12 +3,13 @@
 //! A host is released only if `min_reporters` members keep its rows in the same epoch. Members count
 //! different weights for a prefix, so only the heaviest prefixes are selected by weight. The others
 //! are selected in an order that all members share: a ring of buckets, whose start moves with the
-//! epoch. `journal/row-selection.md` has the alternatives, and what the order shows a prober.
+//! epoch. Sources that were new in the latest result precede the ring.
+//! `journal/row-selection.md` has the alternatives, and what the order shows a prober.
 
 use super::limit::{Limit, Resource};
 use super::rank::{CLASS_COUNT, Histogram, Rank};
 use crate::hash::Hasher;
-use crate::{Level, Prefix};
+use crate::{FamilyLayout, Level, Prefix};
 
 pub(super) const BUCKET_COUNT: usize = 256;
 /// The low bits of a position, which order the prefixes of one bucket.
@@ -25,21 +26,23 @@ const MIN_HEAVY_ROW_COUNT: usize = 256;
 /// The order of one epoch. A prefix's *position* is the distance of its bucket from the first one,
 /// followed by [`TIE_BITS`] that only the member knows.
 #[derive(Clone, Copy)]
-pub(super) struct SharedOrder {
-    bucket_hasher: Hasher,
+pub(super) struct SharedOrder<'a> {
+    layout: &'a FamilyLayout,
     tie_hasher: Hasher,
     first_bucket: u8,
 }
 
-impl SharedOrder {
-    /// `bucket_hasher` must be the same for all members and epochs.
-    pub fn new(bucket_hasher: Hasher, tie_hasher: Hasher, epoch: u64) -> Self {
-        Self { bucket_hasher, tie_hasher, first_bucket: get_first_bucket(epoch) }
+impl<'a> SharedOrder<'a> {
+    pub fn new(layout: &'a FamilyLayout, tie_hasher: Hasher, epoch: u64) -> Self {
+        Self { layout, tie_hasher, first_bucket: get_first_bucket(epoch) }
     }
 
     #[inline(always)]
     pub fn get_position(self, prefix_index: u64) -> u32 {
-        let bucket = self.bucket_hasher.hash_value(prefix_index) as u8;
+        if self.layout.priority_sources.contains(&prefix_index) {
+            return 0;
+        }
+        let bucket = self.layout.bucket_hasher.hash_value(prefix_index) as u8;
         // A rank uses the highest bits of this hash, so a cut by rank does not bias the positions.
         let tie = self.tie_hasher.hash_value(prefix_index) as u32 % (1 << TIE_BITS);
         u32::from(bucket.wrapping_sub(self.first_bucket)) << TIE_BITS | tie

@@ -92,6 +92,15 @@ impl Columns {
         })
     }
 
+    /// Returns each source with the bits of [`encode_source`], in ascending order.
+    fn list_source_bits(&self) -> impl Iterator<Item = (Prefix, u128)> {
+        let (deltas, bits): (_, Box<dyn Iterator<Item = u128>>) = match self {
+            Self::Version1(it) => (&it.index_deltas, Box::new(it.sources.iter().map(|row| row.1))),
+            Self::Version2(it) => (&it.index_deltas, Box::new(it.sources.iter().map(|row| row.1))),
+        };
+        decode_prefixes(deltas, Level::is_source).zip(bits)
+    }
+
     /// Expands only the sources for which `is_included` holds, given their prefix and host count.
     fn list_sources(&self, is_included: impl Fn(Prefix, usize) -> bool) -> Vec<Source> {
         match self {
@@ -134,6 +143,22 @@ impl Findings {
     ) -> Result<Vec<Source>, FindingsError> {
         let columns = Columns::decode_bytes(bytes)?;
         Ok(columns.list_sources(|_, host_count| includes_hostless || host_count > 0))
+    }
+
+    /// Returns the sources that the valid encoded findings `latest` have, and `previous` lack, and for
+    /// which too few members had a row.
+    pub fn list_new_sources_without_rows(
+        previous: &[u8],
+        latest: &[u8],
+    ) -> Result<Vec<Prefix>, FindingsError> {
+        let (previous, latest) = (Columns::decode_bytes(previous)?, Columns::decode_bytes(latest)?);
+        let mut previous_prefixes =
+            previous.list_source_bits().map(|(prefix, _)| prefix).peekable();
+        let is_selected = |&(prefix, bits): &(Prefix, u128)| {
+            while previous_prefixes.next_if(|&other| other < prefix).is_some() {}
+            bits == 0 && previous_prefixes.peek() != Some(&prefix)
+        };
+        Ok(latest.list_source_bits().filter(is_selected).map(|(prefix, _)| prefix).collect())
     }
 
     /// Returns the source that contains `host` in valid encoded findings, without expanding the

@@ -11,9 +11,9 @@ use crate::{Activity, Level, Port, Prefix, Protocol, Vector};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Columns {
     /// Every source, host and intermediate prefix.
-    index_deltas: IndexDeltas,
+    pub index_deltas: IndexDeltas,
     /// For each source, `min_members` and the bits of [`encode_source`].
-    sources: Vec<(u16, u128)>,
+    pub sources: Vec<(u16, u128)>,
     probed_ports: Vec<(Protocol, u16)>,
     activity_summary: [u64; 3],
     truncated: bool,

@@ -117,6 +117,29 @@ fn one_source_is_found_in_the_encoding() {
 }
 
 #[test]
+fn only_new_sources_without_rows_get_priority() {
+    let encode_sources = |sources: &[(&str, u64)]| {
+        let create_source = |&(prefix, min_packets): &(&str, u64)| Source {
+            min_packets,
+            ..Source::new(prefix.parse().unwrap(), 3, Default::default())
+        };
+        Findings { sources: sources.iter().map(create_source).collect(), ..Findings::default() }
+            .encode_bytes()
+    };
+    let previous = encode_sources(&[("11.0.0.0/24", 0), ("11.0.2.0/24", 1), ("2a00::/48", 0)]);
+    let latest = encode_sources(&[
+        ("11.0.1.0/24", 0),
+        ("11.0.2.0/24", 0),
+        ("11.0.3.0/24", 1),
+        ("2a00::/48", 0),
+        ("2a01::/48", 0),
+    ]);
+    let sources = Findings::list_new_sources_without_rows(&previous, &latest).unwrap();
+    let networks = Vec::from_iter(sources.iter().map(|source| source.to_network().to_string()));
+    assert_eq!(networks, ["11.0.1.0/24", "2a01::/48"]);
+}
+
+#[test]
 fn json_that_is_not_canonical_is_rejected_with_its_cause() {
     for (pointer, value, expected) in [
         ("/sources/0/kinds", json!(["flood", "scan"]), "out of canonical order"),

@@ -1,39 +1,55 @@
 //! Members that exceed their rows still name the same hosts, and all of them within 5 minutes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
 
 use super::member::*;
 use crate::hash::mix_bits;
 use crate::{Attributes, Prefix, Report};
 
-const EPOCH_COUNT: u64 = 30;
+const EPOCH_COUNT: usize = 30;
 
-/// Returns the fraction of `hosts` that three members have named together, after each epoch. Each
-/// member counts a weight of its own for a host, which is the same in every epoch.
-fn measure_coverage(shard: usize, hosts: &[Prefix]) -> Vec<f64> {
-    let list_ancestors = |host: &Prefix| Prefix::list_containing(host.to_network().addr());
+fn list_ancestors(host: &Prefix) -> impl Iterator<Item = Prefix> + use<> {
+    Prefix::list_containing(host.to_network().addr())
+}
+
+fn list_sources(hosts: &[Prefix]) -> Vec<Prefix> {
     let sources = hosts.iter().flat_map(list_ancestors).filter(|prefix| prefix.level.is_source());
-    let sources = Vec::from_iter(BTreeSet::from_iter(sources));
+    Vec::from_iter(BTreeSet::from_iter(sources))
+}
+
+/// Each member counts a weight of its own for a host, which is the same in every epoch.
+fn create_report(member_number: u64, hosts: &[Prefix]) -> Report {
+    let mut weights = HashMap::<Prefix, u64>::default();
+    for host in hosts {
+        let weight = get_ordinary_weight(3 * host.index + member_number);
+        list_ancestors(host).for_each(|prefix| *weights.entry(prefix).or_default() += weight);
+    }
+    let mut report = Report::default();
+    for (prefix, weight) in weights {
+        report.add_vote(prefix, weight, Attributes::default());
+    }
+    report
+}
+
+/// Returns, after each epoch, the fraction of the active hosts that three members have named together.
+/// The active hosts are a range of `all_hosts`, which moves by `churn_count` in each epoch.
+fn measure_coverage(shard: usize, all_hosts: &[Prefix], churn_count: usize) -> Vec<f64> {
     let mut members = [0, 1, 2].map(|number| {
-        let mut weights = BTreeMap::<Prefix, u64>::new();
-        for host in hosts {
-            let weight = get_ordinary_weight(3 * host.index + number);
-            list_ancestors(host).for_each(|prefix| *weights.entry(prefix).or_default() += weight);
-        }
-        let mut report = Report::default();
-        for (prefix, weight) in weights {
-            report.add_vote(prefix, weight, Attributes::default());
-        }
-        (Member::new(Some(create_key(number)), shard, 100 * number).learn_baselines(), report)
+        (number, Member::new(Some(create_key(number)), shard, 100 * number).learn_baselines())
     });
-    let mut released = BTreeSet::new();
-    let run_epoch = |_| {
-        let [first, second, third] = members.each_mut().map(|(member, report)| {
-            let bytes = member.run_epoch(report.clone());
+    let (mut released, host_count) = (BTreeSet::new(), all_hosts.len() - EPOCH_COUNT * churn_count);
+    let run_epoch = |epoch_index: usize| {
+        let hosts = &all_hosts[epoch_index * churn_count..][..host_count];
+        let sources = list_sources(hosts);
+        let [first, second, third] = members.each_mut().map(|(number, member)| {
+            let bytes = member.run_epoch(create_report(*number, hosts));
+            member.priority_sources = list_sources(&hosts[host_count - churn_count..]);
             BTreeSet::from_iter(list_named_hosts(&member.layout, (shard, &bytes), &sources))
         });
         released.extend(&(&first & &second) & &third);
-        hosts.iter().filter(|host| released.contains(*host)).count() as f64 / hosts.len() as f64
+        hosts.iter().filter(|host| released.contains(*host)).count() as f64 / host_count as f64
     };
     (0..EPOCH_COUNT).map(run_epoch).collect()
 }
@@ -46,8 +62,8 @@ fn list_hosts(shard: usize, source_count: u64, hosts_per_source: usize) -> Vec<P
     children.map(|child| child.get_child(mix_bits(child.index) as usize % 16)).collect()
 }
 
-fn assert_covered(shard: usize, hosts: &[Prefix]) {
-    let coverage = measure_coverage(shard, hosts);
+fn assert_covered(shard: usize, hosts: &[Prefix], churn_count: usize) {
+    let coverage = measure_coverage(shard, hosts, churn_count);
     println!("coverage of {} hosts after each epoch: {coverage:.3?}", hosts.len());
     assert!(coverage[coverage.len() - 1] > 0.98);
 }
@@ -55,16 +71,21 @@ fn assert_covered(shard: usize, hosts: &[Prefix]) {
 /// One shard has a sixteenth of the hosts.
 #[test]
 fn million_scattered_hosts_are_named_within_30_epochs() {
-    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 62_500, 1));
+    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 62_500, 1), 0);
+}
+
+#[test]
+fn million_hosts_are_named_although_1_percent_change_in_each_epoch() {
+    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 62_500 + 30 * 625, 1), 625);
 }
 
 #[test]
 fn million_clustered_hosts_are_named_within_30_epochs() {
-    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 15_625, 4));
-    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 3_906, 16));
+    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 15_625, 4), 0);
+    assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 3_906, 16), 0);
 }
 
 #[test]
 fn ipv6_hosts_beyond_the_rows_are_named_within_30_epochs() {
-    assert_covered(IPV6_SHARD, &list_hosts(IPV6_SHARD, 40_000, 1));
+    assert_covered(IPV6_SHARD, &list_hosts(IPV6_SHARD, 40_000, 1), 0);
 }

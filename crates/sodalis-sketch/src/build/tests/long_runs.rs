@@ -7,8 +7,8 @@ use super::member::*;
 use crate::build::limit::{Limit, Resource};
 use crate::build::rank::{Histogram, Rank};
 use crate::build::row_selection::{RowSelection, SharedOrder, get_first_bucket};
-use crate::hash::{Hasher, mix_bits};
-use crate::{CountBaselines, Level, Parallelism, SecretLimits};
+use crate::hash::mix_bits;
+use crate::{CountBaselines, FamilyLayout, Level, Parallelism, SecretLimits};
 
 const CAPACITY: usize = 4096;
 const FILLING_COUNT: u32 = 5600;
@@ -43,7 +43,7 @@ pub struct Table {
     pub sources: Sources,
     epoch: u64,
     probe_weight: u64,
-    bucket_hasher: Hasher,
+    family: FamilyLayout,
 }
 
 impl Table {
@@ -60,7 +60,7 @@ impl Table {
             sources,
             epoch: 1 << 27,
             probe_weight: LIGHT_WEIGHT,
-            bucket_hasher: get_family(&create_layout(0), shard).bucket_hasher,
+            family: get_family(&create_layout(0), shard).clone(),
         }
     }
 
@@ -93,8 +93,8 @@ impl Table {
         histogram.0[get_class(self.probe_weight)] += FILLING_COUNT;
         let selection = RowSelection::new(limit, &histogram, CAPACITY, Rank::MAX);
 
-        let tie_hasher = secrets.map_or(self.bucket_hasher, SecretLimits::create_tie_hasher);
-        let order = SharedOrder::new(self.bucket_hasher, tie_hasher, epoch);
+        let tie_hasher = secrets.map_or(self.family.bucket_hasher, SecretLimits::create_tie_hasher);
+        let order = SharedOrder::new(&self.family, tie_hasher, epoch);
         // The probes are at the very end of their bucket, which favours the prober.
         let probe_position =
             u32::from(bucket.wrapping_sub(get_first_bucket(epoch))) << 24 | 0xff_ffff;
@@ -190,7 +190,7 @@ fn test_chosen_bucket(has_secrets: bool, shard: usize, member_count: u64, epoch_
         let mut table = Table::new(key, shard, sources.clone()).learn_baseline(100, 0);
         // Only the sources that are no heavier than the probes are selected by their buckets.
         table.probe_weight = HEAVY_WEIGHT;
-        let bucket = table.bucket_hasher.hash_value(list_sources(61)[60].0) as u8;
+        let bucket = table.family.bucket_hasher.hash_value(list_sources(61)[60].0) as u8;
         let take_pair = |_| {
             table.take_reading_at(&sources, bucket)
                 - table.take_reading_at(&sources, bucket.wrapping_sub(1))

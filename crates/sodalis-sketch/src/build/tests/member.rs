@@ -120,11 +120,19 @@ pub struct Member {
     pub shard: usize,
     /// Its ordinary sources or ports in `shard`.
     pub source_count: u64,
+    pub priority_sources: Vec<Prefix>,
 }
 
 impl Member {
     pub fn new(key: Option<[u8; 32]>, shard: usize, source_count: u64) -> Self {
-        Self { key, baselines: Arc::default(), layout: create_layout(1 << 27), shard, source_count }
+        Self {
+            key,
+            baselines: Arc::default(),
+            layout: create_layout(1 << 27),
+            shard,
+            source_count,
+            priority_sources: Vec::new(),
+        }
     }
 
     pub fn learn_baselines(mut self) -> Self {
@@ -140,7 +148,8 @@ impl Member {
 
     /// Adds the ordinary votes to `report`, and returns the shard, whose layout is `self.layout`.
     pub fn run_epoch(&mut self, mut report: Report) -> Shard {
-        self.layout = create_layout(self.layout.epoch + 1);
+        self.layout =
+            create_layout(self.layout.epoch + 1).with_priority_sources(&self.priority_sources);
         let layout = &self.layout;
         for index in 0..self.source_count {
             let weight = get_ordinary_weight(index);
@@ -176,8 +185,7 @@ impl Member {
     /// Returns the probes that are at one `end` of the next epoch's order of rows.
     pub fn list_probes_at(&self, end: OrderEnd, count: u64) -> Vec<Prefix> {
         let family = get_family(&self.layout, self.shard);
-        let order =
-            SharedOrder::new(family.bucket_hasher, family.bucket_hasher, self.layout.epoch + 1);
+        let order = SharedOrder::new(family, family.bucket_hasher, self.layout.epoch + 1);
         let numbers = match self.shard {
             IPV6_SHARD => 0..1 << 16,
             _ => 2 * FIRST_ORDINARY_NUMBER..family.cell_count as u64,
