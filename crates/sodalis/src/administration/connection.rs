@@ -14,6 +14,7 @@ use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::{Consortium, GroupId, Party, TrustedHistories};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -21,6 +22,9 @@ use tokio::time::timeout;
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the groups have to serve a version that they have reported.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A change that demotes the leader causes an election, which can exceed the node's proposal timeout
+/// although the change commits.
+const RETRY_COUNT: usize = 3;
 const DEFAULT_CONFIG_PATHS: [&str; 2] =
     ["/etc/sodalis/gateway.toml", "/etc/sodalis/aggregator.toml"];
 
@@ -176,6 +180,19 @@ impl Connection {
             }),
         }
     }
+
+/// Sends the idempotent `request` to a node of `group`, and repeats it after a temporary error.
+pub async fn call_group(&self, group: GroupId, request: &impl Rpc<Response = ()>) -> anyhow::Result<()> {
+let (peer, _) = self.query_group(group).await?;
+    let send_request = || self.client.call_rpc(&peer, request, CALL_TIMEOUT);
+    for _ in 0..RETRY_COUNT {
+        match send_request().await {
+            Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
+            result => return Ok(result?),
+        }
+    }
+    Ok(send_request().await?)
+}
 
     /// Returns the first answer from any of the group's endpoints.
     pub async fn query_group(&self, group: GroupId) -> Result<(Peer, GroupStatus), CallError> {

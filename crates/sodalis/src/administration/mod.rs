@@ -1,7 +1,9 @@
 //! What operators and members do outside the server processes: keys, proposals and queries.
 
 pub mod connection;
+pub mod group_survey;
 pub mod keys;
+pub mod maintenance;
 pub mod prefixes;
 pub mod proposal;
 pub mod sample;

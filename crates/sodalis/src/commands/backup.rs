@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
 use serde::Deserialize;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
@@ -17,6 +16,7 @@ use ureq::Body;
 use ureq::http::Method;
 
 use crate::administration::connection::{Connection, ConnectionArguments};
+use crate::administration::group_survey::GroupSurvey;
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
 use crate::backup::records::{copy_records, fetch_unsaved_records};
@@ -222,14 +222,13 @@ impl Backup {
     /// Returns the end of the groups' ledger.
     async fn download_results(&self, ledger: &Ledger) -> anyhow::Result<Epoch> {
         let connection = &self.connection;
-        let groups = connection.consortium.get_groups();
-        let answers = join_all(groups.into_iter().map(|group| connection.query_group(group))).await;
+let survey = GroupSurvey::query_groups(connection).await;
         let (mut peers, mut heads) = (Vec::new(), Vec::new());
-        for (peer, status) in answers.into_iter().flatten() {
+        for (peer, status) in survey.list_statuses() {
             let addresses = status.roster.list_live_nodes().map(|node| node.address.clone());
             let others = addresses.filter(|address| *address != peer.address);
             peers.extend(others.map(|address| Peer { address, ..peer.clone() }));
-            peers.push(peer);
+            peers.push(peer.clone());
             heads.push(status.head.next_epoch);
         }
         heads.sort();

@@ -1,14 +1,11 @@
 //! `sodalis group`.
 
 use anyhow::bail;
-use sodalis_aggregator::{ChangeNodes, ConfirmRestore};
+use sodalis_aggregator::{ChangeNodes, ConfirmRestore, SetMaintenance};
 use sodalis_protocol::{Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
-
-/// A change is idempotent. One that demotes the leader causes an election, which can exceed the
-/// node's proposal timeout although the change commits.
-const RETRY_COUNT: usize = 3;
+use crate::administration::maintenance::start_maintenance;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,12 +30,23 @@ enum Action {
         /// The node's name
         name: Name,
     },
+/// Prepare for stopping the whole group, in a consortium of four
+#[command(subcommand)]
+Maintenance(Maintenance),
     /// Let restored groups continue without every gateway; any newer result gets a second history
     ConfirmRestore {
         /// Continue although these members' gateways report newer results
         #[arg(long, value_name = "MEMBER", num_args = 1..)]
         ignore_member: Vec<Name>,
     },
+}
+
+#[derive(clap::Subcommand)]
+enum Maintenance {
+/// Make this group the spare, and wait until its nodes may be stopped
+Start,
+/// End the maintenance, so that another group can start its own
+End,
 }
 
 #[tokio::main]
@@ -55,6 +63,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let request = ConfirmRestore { ignored_members: ignore_member };
             return Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?);
         }
+Action::Maintenance(Maintenance::Start) => return start_maintenance(&connection, group).await,
+Action::Maintenance(Maintenance::End) => return connection.call_group(group, &SetMaintenance(false)).await,
         Action::List => {
             for node in status.roster.nodes {
                 let role = match node.is_voter {
@@ -68,12 +78,5 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             return Ok(());
         }
     };
-    let send_request = || connection.client.call_rpc(&peer, &request, CALL_TIMEOUT);
-    for _ in 0..RETRY_COUNT {
-        match send_request().await {
-            Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
-            result => return Ok(result?),
-        }
-    }
-    Ok(send_request().await?)
+connection.call_group(group, &request).await
 }

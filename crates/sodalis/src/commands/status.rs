@@ -14,6 +14,7 @@ use sodalis_protocol::member_api::GroupStatus;
 use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, GroupSet, Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
+use crate::administration::group_survey::GroupSurvey;
 use crate::administration::version_status::print_versions;
 
 pub type Arguments = ConnectionArguments;
@@ -25,35 +26,27 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut connection = Connection::open_with_config(&arguments.find_config_path()?)?;
     connection.fetch_versions().await?;
     let Connection { consortium, client, .. } = &connection;
-    let groups = consortium.get_groups();
-    let answers = join_all(groups.into_iter().map(|group| connection.query_group(group))).await;
-    let mut unhealthy_groups = GroupSet::default();
-    for (group, answer) in groups.into_iter().zip(&answers) {
-        let is_healthy = match answer {
-            Ok((_, status)) => {
-                let is_healthy = print_group(group, status, consortium);
-                print_timeline(client, group, status).await;
-                is_healthy
-            }
-            Err(error) => {
-                println!("group {group}: unreachable: {error}");
-                false
-            }
-        };
-        if !is_healthy {
-            unhealthy_groups = unhealthy_groups.with(group);
-        }
-    }
-    let quorum = consortium.get_latest().get_quorums().certificate;
-    let mut is_healthy = groups.len() - unhealthy_groups.len() >= quorum;
+let survey = GroupSurvey::query_groups(&connection).await;
+for (group, answer) in &survey.answers {
+match answer {
+Ok((_, status)) => {
+print_group(*group, status, consortium);
+print_timeline(client, *group, status).await;
+}
+Err(error) => println!("group {group}: unreachable: {error}"),
+}
+}
+if let Some(spare) = survey.find_spare(consortium) { println!("the spare is group {spare}"); }
+let healthy_groups = survey.list_healthy_groups(consortium);
+let mut is_healthy = healthy_groups.len() >= consortium.get_latest().get_quorums().certificate;
     print_versions(&connection).await;
-    let live_nodes = answers.iter().flatten().flat_map(|(peer, status)| {
+    let live_nodes = survey.list_statuses().flat_map(|(peer, status)| {
         let create_peer = |address: &String| Peer { address: address.clone(), ..peer.clone() };
         status.roster.list_live_nodes().map(move |node| (create_peer(&node.address), &node.name))
     });
     print_links(client, &live_nodes.collect()).await;
     if let Some((peer, status)) =
-        answers.iter().flatten().max_by_key(|(_, status)| status.head.next_epoch)
+        survey.list_statuses().max_by_key(|(_, status)| status.head.next_epoch)
     {
         // The answering node may store the newest entry a moment after it reports it.
         let first_epoch = Epoch(status.head.next_epoch.0.saturating_sub(2));
@@ -70,16 +63,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     ensure!(is_healthy, "the consortium is not healthy");
-    if !unhealthy_groups.is_empty() {
+    for group in consortium.get_groups().into_iter().filter(|it| !healthy_groups.contains(it)) {
         println!(
-            "warning: group {unhealthy_groups} is not healthy, so results stop if another group fails"
+            "warning: group {group} is not healthy, so results stop if another group fails"
         );
     }
     Ok(())
 }
 
-/// Returns whether the group is healthy.
-fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) -> bool {
+fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) {
     let next_epoch = status.head.next_epoch;
     let epoch_lag = consortium.get_epoch_at(status.unix_millis).0.saturating_sub(next_epoch.0);
     let nodes = &status.roster.nodes;
@@ -97,9 +89,9 @@ fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) ->
             println!("  node {} is slow ({resource}), and has no shards", node.name);
         }
     }
-    let waited_millis = status.unix_millis.saturating_sub(consortium.get_close_millis(next_epoch));
-    status.leader.is_some()
-        && waited_millis < consortium.get_configuration(next_epoch).timing.vote_deadline_ms
+for suspected in status.liveness.suspected_groups { println!("  it gets no answer from group {suspected}"); }
+if status.liveness.is_in_maintenance { println!("  it is in maintenance"); }
+if status.is_fenced { println!("  it has just started, and does not yet accept submissions"); }
 }
 
 /// Prints nothing if the group has no leader, or a new one.
