@@ -31,8 +31,9 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(mut_arg("members", |members| members.default_value("6")))]
+#[command(mut_arg("groups", |groups| groups.default_value("4")))]
 pub struct Arguments {
-    /// Results to wait for.
+    /// Results to wait for. With four groups, one group is killed after half of them.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     epochs: u32,
     /// Also write each result to FILE, as a JSON line.

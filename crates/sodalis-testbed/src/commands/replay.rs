@@ -9,7 +9,7 @@ use sodalis_protocol::config::Timing;
 use sodalis_protocol::{DetectionSettings, GroupSet, Name};
 
 use crate::local_cluster::{
-    ClusterDirectory, ClusterSpecification, Settings, ShutdownSignal, Supervisor,
+    ClusterDirectory, ClusterSpecification, Settings, ShutdownSignal, Supervisor, parse_group_count,
 };
 use crate::recording::{
     MemberDirectory, Recording, TimeOptions, format_epoch_start, list_entries,
@@ -30,12 +30,15 @@ pub struct Arguments {
     /// file is saved beside the output.
     #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
+    /// Aggregator groups, 3 or 4. The findings are the same.
+    #[arg(long, value_name = "N", default_value = "3", value_parser = parse_group_count)]
+    groups: GroupSet,
     #[command(flatten)]
     range: TimeOptions,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { dir, output: output_path, state_dir, range } = arguments;
+    let Arguments { dir, output: output_path, state_dir, groups, range } = arguments;
     let detection_path = Some(dir.join("detection.toml")).filter(|path| path.exists());
     let detection = read_detection_settings(detection_path.as_deref())?;
     let (names, members) = open_members(&dir.join("members"), &detection)?;
@@ -61,7 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let shutdown = ShutdownSignal::register_handlers()?;
     let specification = ClusterSpecification {
         members: names,
-        groups: GroupSet::THREE,
+        groups,
         nodes_per_group: NODES_PER_GROUP,
         voters_per_group: NODES_PER_GROUP,
         collectors_per_member: 0,

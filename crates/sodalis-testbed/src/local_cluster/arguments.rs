@@ -9,7 +9,7 @@ use sodalis_generator::get_member_name;
 use sodalis_host::get_unix_millis;
 use sodalis_ledger::Retention;
 use sodalis_protocol::config::{MAX_MEMBER_COUNT, Timing};
-use sodalis_protocol::{DetectionSettings, Epoch, GroupSet, MAX_GROUP_COUNT, Name};
+use sodalis_protocol::{DetectionSettings, Epoch, GroupSet, Name};
 use sodalis_sketch::LayoutParameters;
 
 const MAX_NODES_PER_GROUP: u64 = 256;
@@ -23,9 +23,8 @@ pub struct ClusterArguments {
           value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_MEMBER_COUNT as u64))]
     pub members: usize,
     /// Aggregator groups: 3, or 4 to keep publishing while one of them is down.
-    #[arg(long, value_name = "N", default_value_t = 3,
-          value_parser = RangedU64ValueParser::<usize>::from(3..=MAX_GROUP_COUNT as u64))]
-    pub groups: usize,
+    #[arg(long, value_name = "N", default_value = "3", value_parser = parse_group_count)]
+    pub groups: GroupSet,
     /// Aggregator nodes in each group.
     #[arg(long, value_name = "N", default_value_t = 3,
           value_parser = RangedU64ValueParser::<usize>::from(3..=MAX_NODES_PER_GROUP))]
@@ -77,6 +76,10 @@ pub struct ClusterSpecification {
     pub settings: Settings,
 }
 
+pub fn parse_group_count(text: &str) -> anyhow::Result<GroupSet> {
+    GroupSet::with_count(text.parse()?).map_err(anyhow::Error::msg)
+}
+
 fn get_groups_of_first_format() -> GroupSet {
     GroupSet::THREE
 }
@@ -107,7 +110,7 @@ impl ClusterArguments {
             members: (0..self.members)
                 .map(|index| get_member_name(index).parse())
                 .collect::<Result<_, _>>()?,
-            groups: GroupSet::with_count(self.groups).map_err(anyhow::Error::msg)?,
+            groups: self.groups,
             nodes_per_group,
             voters_per_group,
             collectors_per_member,
@@ -128,7 +131,7 @@ impl ClusterArguments {
             |specification: &ClusterSpecification| specification.base_port.map_or(0, usize::from);
         for (option, default, requested, existing) in [
             ("members", 5, self.members, existing.members.len()),
-            ("groups", 3, self.groups, existing.groups.len()),
+            ("groups", 3, self.groups.len(), existing.groups.len()),
             ("nodes-per-group", 3, self.nodes_per_group, existing.nodes_per_group),
             ("voters-per-group", 3, self.voters_per_group, existing.voters_per_group),
             (

@@ -13,7 +13,7 @@ mod temporary;
 mod topology;
 mod traffic;
 
-pub use arguments::{ClusterArguments, ClusterSpecification, Settings};
+pub use arguments::{ClusterArguments, ClusterSpecification, Settings, parse_group_count};
 pub use directory::ClusterDirectory;
 pub use http::{ResultStream, create_http_agent, fetch_text};
 pub use supervisor::{ProcessList, RunningProcess, ShutdownSignal, Supervisor, bind_to_supervisor};

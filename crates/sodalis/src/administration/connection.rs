@@ -181,18 +181,22 @@ impl Connection {
         }
     }
 
-/// Sends the idempotent `request` to a node of `group`, and repeats it after a temporary error.
-pub async fn call_group(&self, group: GroupId, request: &impl Rpc<Response = ()>) -> anyhow::Result<()> {
-let (peer, _) = self.query_group(group).await?;
-    let send_request = || self.client.call_rpc(&peer, request, CALL_TIMEOUT);
-    for _ in 0..RETRY_COUNT {
-        match send_request().await {
-            Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
-            result => return Ok(result?),
+    /// Sends the idempotent `request` to a node of `group`, and repeats it after a temporary error.
+    pub async fn call_group(
+        &self,
+        group: GroupId,
+        request: &impl Rpc<Response = ()>,
+    ) -> anyhow::Result<()> {
+        let (peer, _) = self.query_group(group).await?;
+        let send_request = || self.client.call_rpc(&peer, request, CALL_TIMEOUT);
+        for _ in 0..RETRY_COUNT {
+            match send_request().await {
+                Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
+                result => return Ok(result?),
+            }
         }
+        Ok(send_request().await?)
     }
-    Ok(send_request().await?)
-}
 
     /// Returns the first answer from any of the group's endpoints.
     pub async fn query_group(&self, group: GroupId) -> Result<(Peer, GroupStatus), CallError> {

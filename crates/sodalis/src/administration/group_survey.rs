@@ -29,7 +29,8 @@ impl GroupSurvey {
     /// Returns the groups that have answered with a status for which `predicate` holds.
     pub fn select_groups(&self, predicate: impl Fn(&GroupStatus) -> bool) -> GroupSet {
         let answers = self.answers.iter();
-        let selected = answers.filter(|(_, answer)| answer.as_ref().is_ok_and(|(_, status)| predicate(status)));
+        let selected = answers
+            .filter(|(_, answer)| answer.as_ref().is_ok_and(|(_, status)| predicate(status)));
         selected.map(|(group, _)| *group).collect()
     }
 
@@ -37,7 +38,8 @@ impl GroupSurvey {
     pub fn list_healthy_groups(&self, consortium: &Consortium) -> GroupSet {
         self.select_groups(|status| {
             let epoch = status.head.next_epoch;
-            let waited_millis = status.unix_millis.saturating_sub(consortium.get_close_millis(epoch));
+            let waited_millis =
+                status.unix_millis.saturating_sub(consortium.get_close_millis(epoch));
             status.leader.is_some()
                 && !status.is_fenced
                 && waited_millis < consortium.get_configuration(epoch).timing.vote_deadline_ms

@@ -23,8 +23,14 @@ pub async fn start_maintenance(connection: &Connection, group: GroupId) -> anyho
     let healthy_groups = survey.list_healthy_groups(consortium);
     let announcing_groups = survey.select_groups(|status| status.liveness.is_in_maintenance);
     for other in consortium.get_groups().without(group) {
-        ensure!(healthy_groups.contains(&other), "group {other} is not healthy, so results need group {group}; see `sodalis status`");
-        ensure!(!announcing_groups.contains(&other), "group {other} is in maintenance; wait until its operator ends that");
+        ensure!(
+            healthy_groups.contains(&other),
+            "group {other} is not healthy, so results need group {group}; see `sodalis status`"
+        );
+        ensure!(
+            !announcing_groups.contains(&other),
+            "group {other} is in maintenance; wait until its operator ends that"
+        );
     }
     connection.call_group(group, &SetMaintenance(true)).await?;
     let timing = consortium.get_latest().timing;

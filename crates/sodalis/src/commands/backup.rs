@@ -222,7 +222,7 @@ impl Backup {
     /// Returns the end of the groups' ledger.
     async fn download_results(&self, ledger: &Ledger) -> anyhow::Result<Epoch> {
         let connection = &self.connection;
-let survey = GroupSurvey::query_groups(connection).await;
+        let survey = GroupSurvey::query_groups(connection).await;
         let (mut peers, mut heads) = (Vec::new(), Vec::new());
         for (peer, status) in survey.list_statuses() {
             let addresses = status.roster.list_live_nodes().map(|node| node.address.clone());

@@ -30,9 +30,9 @@ enum Action {
         /// The node's name
         name: Name,
     },
-/// Prepare for stopping the whole group, in a consortium of four
-#[command(subcommand)]
-Maintenance(Maintenance),
+    /// Prepare for stopping the whole group, in a consortium of four
+    #[command(subcommand)]
+    Maintenance(Maintenance),
     /// Let restored groups continue without every gateway; any newer result gets a second history
     ConfirmRestore {
         /// Continue although these members' gateways report newer results
@@ -43,10 +43,10 @@ Maintenance(Maintenance),
 
 #[derive(clap::Subcommand)]
 enum Maintenance {
-/// Make this group the spare, and wait until its nodes may be stopped
-Start,
-/// End the maintenance, so that another group can start its own
-End,
+    /// Make this group the spare, and wait until its nodes may be stopped
+    Start,
+    /// End the maintenance, so that another group can start its own
+    End,
 }
 
 #[tokio::main]
@@ -63,8 +63,12 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let request = ConfirmRestore { ignored_members: ignore_member };
             return Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?);
         }
-Action::Maintenance(Maintenance::Start) => return start_maintenance(&connection, group).await,
-Action::Maintenance(Maintenance::End) => return connection.call_group(group, &SetMaintenance(false)).await,
+        Action::Maintenance(Maintenance::Start) => {
+            return start_maintenance(&connection, group).await;
+        }
+        Action::Maintenance(Maintenance::End) => {
+            return connection.call_group(group, &SetMaintenance(false)).await;
+        }
         Action::List => {
             for node in status.roster.nodes {
                 let role = match node.is_voter {
@@ -78,5 +82,5 @@ Action::Maintenance(Maintenance::End) => return connection.call_group(group, &Se
             return Ok(());
         }
     };
-connection.call_group(group, &request).await
+    connection.call_group(group, &request).await
 }

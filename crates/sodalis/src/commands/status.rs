@@ -26,19 +26,21 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut connection = Connection::open_with_config(&arguments.find_config_path()?)?;
     connection.fetch_versions().await?;
     let Connection { consortium, client, .. } = &connection;
-let survey = GroupSurvey::query_groups(&connection).await;
-for (group, answer) in &survey.answers {
-match answer {
-Ok((_, status)) => {
-print_group(*group, status, consortium);
-print_timeline(client, *group, status).await;
-}
-Err(error) => println!("group {group}: unreachable: {error}"),
-}
-}
-if let Some(spare) = survey.find_spare(consortium) { println!("the spare is group {spare}"); }
-let healthy_groups = survey.list_healthy_groups(consortium);
-let mut is_healthy = healthy_groups.len() >= consortium.get_latest().get_quorums().certificate;
+    let survey = GroupSurvey::query_groups(&connection).await;
+    for (group, answer) in &survey.answers {
+        match answer {
+            Ok((_, status)) => {
+                print_group(*group, status, consortium);
+                print_timeline(client, *group, status).await;
+            }
+            Err(error) => println!("group {group}: unreachable: {error}"),
+        }
+    }
+    if let Some(spare) = survey.find_spare(consortium) {
+        println!("the spare is group {spare}");
+    }
+    let healthy_groups = survey.list_healthy_groups(consortium);
+    let mut is_healthy = healthy_groups.len() >= consortium.get_latest().get_quorums().certificate;
     print_versions(&connection).await;
     let live_nodes = survey.list_statuses().flat_map(|(peer, status)| {
         let create_peer = |address: &String| Peer { address: address.clone(), ..peer.clone() };
@@ -64,9 +66,7 @@ let mut is_healthy = healthy_groups.len() >= consortium.get_latest().get_quorums
     }
     ensure!(is_healthy, "the consortium is not healthy");
     for group in consortium.get_groups().into_iter().filter(|it| !healthy_groups.contains(it)) {
-        println!(
-            "warning: group {group} is not healthy, so results stop if another group fails"
-        );
+        println!("warning: group {group} is not healthy, so results stop if another group fails");
     }
     Ok(())
 }
@@ -89,9 +89,15 @@ fn print_group(group: GroupId, status: &GroupStatus, consortium: &Consortium) {
             println!("  node {} is slow ({resource}), and has no shards", node.name);
         }
     }
-for suspected in status.liveness.suspected_groups { println!("  it gets no answer from group {suspected}"); }
-if status.liveness.is_in_maintenance { println!("  it is in maintenance"); }
-if status.is_fenced { println!("  it has just started, and does not yet accept submissions"); }
+    for suspected in status.liveness.suspected_groups {
+        println!("  it gets no answer from group {suspected}");
+    }
+    if status.liveness.is_in_maintenance {
+        println!("  it is in maintenance");
+    }
+    if status.is_fenced {
+        println!("  it has just started, and does not yet accept submissions");
+    }
 }
 
 /// Prints nothing if the group has no leader, or a new one.

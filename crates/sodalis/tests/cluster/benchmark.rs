@@ -53,6 +53,14 @@ fn results_stay_right_while_leaders_are_killed_and_paused() {
 }
 
 #[test]
+fn results_stay_right_while_one_of_four_groups_is_killed_or_paused() {
+    let (is_success, figures, stderr) =
+        run_benchmark("--epochs 5 --groups 4 --group-faults pause,kill", "");
+    assert!(is_success && stderr.contains("a1 a2 a3") && stderr.contains("b1 b2 b3"), "{stderr}");
+    assert_eq!((figures["epochs_published"], figures["members_included_percent"]), (5.0, 100.0));
+}
+
+#[test]
 fn results_stay_right_with_a_starved_node_in_each_group() {
     let (is_success, figures, stderr) = run_benchmark("--epochs 2 --starve a1,b2,c3", "");
     assert!(is_success, "{stderr}");

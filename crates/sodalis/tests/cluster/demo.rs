@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use nix::sys::signal::Signal;
 use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_protocol::{GroupId, GroupSet};
 use tempfile::TempDir;
 
 use crate::support::{
@@ -19,12 +20,12 @@ fn has_leftovers(temporary_directory: &Path) -> bool {
 }
 
 #[test]
-fn demo_prints_sources_and_leaves_nothing() {
+fn demo_prints_sources_without_one_group_and_leaves_nothing() {
     let _permit = acquire_cluster_permit();
     let [temporary, working] = [(); 2].map(|()| TempDir::new().unwrap());
     std::fs::write(working.path().join("settings.toml"), EXACT_RESULT_SETTINGS).unwrap();
     let mut command = create_command(
-        "demo --epochs 1 --epoch-seconds 4 --output results.jsonl --settings settings.toml",
+        "demo --epochs 2 --epoch-seconds 4 --output results.jsonl --settings settings.toml",
     );
     let output = command.env("TMPDIR", temporary.path()).current_dir(&working).output().unwrap();
 
@@ -32,7 +33,11 @@ fn demo_prints_sources_and_leaves_nothing() {
     assert!(!has_leftovers(temporary.path()));
     let json = std::fs::read_to_string(working.path().join("results.jsonl")).unwrap();
     let result: EpochResult = serde_json::from_str(json.lines().last().unwrap()).unwrap();
-    assert_eq!(result.status, Status::Published);
+    assert_eq!((result.status, result.contributors.len()), (Status::Published, 6));
+    assert_eq!(
+        GroupSet::from_iter(result.signatures.into_keys()),
+        GroupSet::FOUR.without(GroupId::A)
+    );
     let stdout = String::from_utf8(output.stdout).unwrap();
     assert!(
         result.sources.iter().any(|source| stdout.contains(&source.prefix.to_string())),
@@ -71,8 +76,8 @@ fn interrupted_or_killed_demo_leaves_nothing() {
             .unwrap();
         let mut lines = BufReader::new(demo.stderr.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().starts_with("Sending")), "the demo did not start");
-        // Nine aggregators, six gateways, and the process that removes the directory.
-        assert_eq!(list_command_lines(temporary.path()).len(), 16);
+        // Twelve aggregators, six gateways, and the process that removes the directory.
+        assert_eq!(list_command_lines(temporary.path()).len(), 19);
 
         send_signal(demo.id(), signal);
         demo.wait().unwrap();

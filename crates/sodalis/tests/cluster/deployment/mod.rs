@@ -1,4 +1,4 @@
-//! Three operators and their members follow the deployment guide, each in its own directory.
+//! Four operators and their members follow the deployment guide, each in its own directory.
 
 mod commands;
 mod guide;
@@ -27,6 +27,7 @@ const CHANGE_NODES: &str = "Change a group's nodes";
 const CREATE_MEMBER_KEYS: (&str, usize) = ("Create the member's keys", 0);
 const INSTALL: (&str, usize) = ("Install the configuration", 0);
 const SHOW_STATUS: (&str, usize) = ("Send flows", 0);
+const MAINTAIN: &str = "Stop a group for maintenance";
 const SCANNER: &str = "11.1.2.3";
 /// The deadlines are long, so that a loaded machine delays an epoch instead of failing it.
 const SETTINGS: &str = "
@@ -48,7 +49,7 @@ struct Operator {
 
 struct Deployment {
     guide: Guide,
-    operators: [Operator; 3],
+    operators: [Operator; 4],
     members: Vec<String>,
     /// Dropping a sender stops a member's traffic.
     traffic: Vec<mpsc::Sender<()>>,
@@ -189,8 +190,10 @@ impl Deployment {
     }
 
     fn start_processes() -> Self {
-        let operators = [("first", "a", 10), ("second", "b", 20), ("third", "c", 30)]
-            .map(|(directory, group, machine_base)| Operator { directory, group, machine_base });
+        let operators =
+            [("first", "a", 10), ("second", "b", 20), ("third", "c", 30), ("fourth", "d", 40)].map(
+                |(directory, group, machine_base)| Operator { directory, group, machine_base },
+            );
         let mut deployment =
             Self { guide: Guide::new(), operators, members: Vec::new(), traffic: Vec::new() };
         for operator in operators {
@@ -282,11 +285,38 @@ impl Deployment {
         self.wait_for_all_members(first_epoch + 1);
     }
 
+    /// Stops all nodes of group c. Results, the status and backups do not need them.
+    fn maintain_group(&mut self) {
+        let (operator, variables) = (self.operators[2], [("NODE", "c1")]);
+        let nodes = [1, 2, 3].map(|number| format!("third/c{number}"));
+        self.wait_for_healthy_groups();
+        self.run_as_operator(operator, (MAINTAIN, 0), &variables);
+        let error = self.guide.try_block("second", (MAINTAIN, 0), &[("NODE", "b1")]).unwrap_err();
+        assert!(error.contains("group c is in maintenance"), "{error}");
+        nodes.iter().for_each(|node| self.guide.stop_service(node, Signal::SIGTERM));
+        self.wait_for_all_members(self.get_current_epoch());
+        let status = self.wait_for_status("warning: group c is not healthy");
+        assert!(status.contains("the spare is group c"), "{status}");
+        self.guide.run_block("m2", ("Back up", 0), &[]);
+        nodes.iter().for_each(|node| self.guide.start_service("aggregator", node));
+        self.wait_for_healthy_groups();
+        self.run_as_operator(operator, (MAINTAIN, 1), &variables);
+        wait_until("the maintenance has ended", || {
+            (!self.wait_for_status("the spare is").contains("maintenance")).then_some(())
+        });
+    }
+
+    fn wait_for_healthy_groups(&mut self) {
+        wait_until("every group is healthy", || {
+            (!self.wait_for_status("the spare is").contains("not healthy")).then_some(())
+        });
+    }
+
     fn replace_group(&mut self) {
         (1..=3).for_each(|number| {
             self.guide.stop_service(&format!("third/c{number}"), Signal::SIGKILL)
         });
-        let successor = Operator { directory: "fourth", group: "c", machine_base: 40 };
+        let successor = Operator { directory: "fifth", group: "c", machine_base: 50 };
         self.operators[2] = successor;
         self.run_as_operator(successor, ("Create keys", 0), &[]);
         let fingerprint = self.read_consortium().get_latest().compute_hash().to_string();
@@ -341,6 +371,7 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     deployment.back_up_with_outdated_history(&first_version);
     deployment.replace_node();
     deployment.rotate_key();
+    deployment.maintain_group();
     for epoch in (first_epoch.0..deployment.get_current_epoch().0).map(Epoch) {
         let result = deployment.wait_for_result(epoch);
         assert_eq!(result.status, Status::Published, "epoch {epoch}: {:?}", result.reason);
