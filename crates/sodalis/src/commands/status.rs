@@ -11,7 +11,7 @@ use sodalis_net::{Client, Peer};
 use sodalis_protocol::epoch::GetTimeline;
 use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::member_api::GroupStatus;
-use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, GroupSet, Name, Party};
+use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
 use crate::administration::group_survey::GroupSurvey;
