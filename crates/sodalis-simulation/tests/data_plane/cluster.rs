@@ -226,14 +226,25 @@ impl Cluster {
         (0..MEMBER_COUNT).map(|index| self.create_submission(index, EPOCH)).collect()
     }
 
+    pub fn create_uploader(&self, submission: &Submission) -> Uploader {
+        let process = self.get_machine(submission.header.member.as_str()).get_process().unwrap();
+        Uploader::new(process.create_client(), self.consortium.clone())
+    }
+
+    /// Uploads `submission` to `group` alone, and expects its acceptance.
+    pub async fn upload_until_accepted(&self, submission: &Submission, group: GroupId) {
+        let uploader = self.create_uploader(submission);
+        let progress = uploader.upload_to_groups_until_certified(submission, &[group]).await;
+        assert!(progress.acceptances.contains_key(&group));
+    }
+
     /// Uploads `submission` to `groups` as its gateway would, until they have answered.
     pub fn start_upload(
         &self,
         submission: &Submission,
         groups: &[GroupId],
     ) -> JoinHandle<Vec<Verdict>> {
-        let process = self.get_machine(submission.header.member.as_str()).get_process().unwrap();
-        let uploader = Uploader::new(process.create_client(), self.consortium.clone());
+        let uploader = self.create_uploader(submission);
         let (sender, receipts) = uploader.start_upload_to_groups(submission.header.epoch, groups);
         sender.send_submission(submission);
         tokio::spawn(receipts.map(|receipt| receipt.verdict).collect())

@@ -73,7 +73,6 @@ async fn expect_takeover(cluster: &Cluster, faulty_group: GroupId, limit: Durati
     let generations = list_generations();
     cluster.start_all_uploads();
     let duration = cluster.expect_correct_result().await;
-    println!("faulty_group={faulty_group} duration={duration:?}");
     assert!(duration < limit, "faulty_group={faulty_group}: the result took {duration:?}");
     assert_eq!(list_generations(), generations, "faulty_group={faulty_group}");
 }
@@ -191,7 +190,7 @@ fn primary_that_loses_power_at_any_time_only_delays_the_result() {
             let faulty_group = PRIMARIES[seed as usize % 3];
             let machines = [1, 2, 3].map(|it| cluster.get_machine(&format!("{faulty_group}{it}")));
             tokio::spawn(async move {
-                sleep(Duration::from_millis(40 * seed)).await;
+                sleep(Duration::from_millis(17 * seed)).await;
                 machines.iter().for_each(|machine| machine.cut_power());
             });
             expect_takeover(&cluster, faulty_group, Duration::from_millis(2_500)).await;

@@ -115,7 +115,7 @@ fn misplaced_shards_are_forwarded_up_to_the_limit_of_their_member() {
             }
         }
         assert_eq!(forward_count.load(Ordering::Relaxed), MAX_UPLOADS_PER_EPOCH);
-        cluster.submit_all(&[cluster.create_submission(1, EPOCH)], &[A]).await;
+        cluster.upload_until_accepted(&cluster.create_submission(1, EPOCH), A).await;
     });
 }
 
@@ -146,7 +146,11 @@ fn long_poll_ends_at_the_accept_once() {
         assert!(start_time.elapsed() < Duration::from_millis(200), "{:?}", start_time.elapsed());
         let request = Submit { has_acceptance: true, ..create_long_poll(&submission.header) };
         let (response, _) = cluster.call_machine("m01", "a1", &request, Vec::new()).await.unwrap();
-        assert!(matches!(response, SubmitResponse::Receipt(_)), "{response:?}");
+        assert!(
+            matches!(response, SubmitResponse::Pending { acceptance: None, .. }),
+            "{response:?}"
+        );
+        assert!(start_time.elapsed() > Duration::from_millis(request.wait_millis));
     });
 }
 

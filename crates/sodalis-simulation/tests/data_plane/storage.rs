@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
 use sodalis_aggregator::peer_api::{DeliverMessages, FetchShares, StoreCopy};
 use sodalis_host::Host;
 use sodalis_ledger::StoreBody;
 use sodalis_net::CallError;
+use sodalis_net::timeouts::{SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY};
 use sodalis_protocol::GroupId::{self, A, B, C};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::rpc::Rpc;
@@ -27,6 +29,16 @@ fn block_method(cluster: &Cluster, blocked_method: &'static str) {
         true => Err(CallError::Connection("blocked".into())),
         false => Ok(()),
     });
+}
+
+/// Uploads the first `omitted_count` of `submissions` to groups B and C, and the others to all.
+async fn submit_some_without_group_a(
+    cluster: &Cluster,
+    submissions: &[Submission],
+    omitted_count: usize,
+) {
+    let (omitted, others) = submissions.split_at(omitted_count);
+    tokio::join!(cluster.submit_all(omitted, &[B, C]), cluster.submit_all(others, &[A, B, C]));
 }
 
 /// Returns, for each shard, how many nodes of group A have its first component in a file.
@@ -58,11 +70,18 @@ fn acknowledged_shares_of_an_open_epoch_have_two_copies_after_a_power_loss_of_th
     for seed in 0..5 {
         run_cluster_test(seed, 3, async |cluster| {
             let submissions = cluster.create_submissions();
-            cluster.submit_all(&submissions[..5], &[A]).await;
+            block_method(&cluster, DeliverMessages::METHOD);
+            let wait_for_receipt = async |submission| {
+                let (sender, receipts) = cluster.create_uploader(submission).start_upload(EPOCH);
+                sender.send_submission(submission);
+                let receipt = receipts.filter(|receipt| ready(receipt.group == A)).next().await;
+                assert_eq!(receipt.unwrap().verdict, Verdict::Accepted);
+            };
+            join_all(submissions.iter().map(wait_for_receipt)).await;
             GROUP_A.iter().for_each(|node| cluster.get_machine(node).cut_power());
             GROUP_A.iter().for_each(|node| cluster.get_machine(node).start_process());
             sleep(Duration::from_millis(100)).await;
-            for submission in &submissions[..5] {
+            for submission in &submissions {
                 assert_eq!(count_copies(&cluster, submission), [2; 4], "seed={seed}");
             }
         });
@@ -72,20 +91,20 @@ fn acknowledged_shares_of_an_open_epoch_have_two_copies_after_a_power_loss_of_th
 #[test]
 fn one_durable_copy_gets_no_receipt() {
     run_cluster_test(0, 3, async |cluster| {
-        block_method(&cluster, StoreCopy::METHOD);
-        let mut upload = cluster.start_upload(&cluster.create_submission(0, EPOCH), &[A]);
-        assert!(timeout(Duration::from_secs(2), &mut upload).await.is_err());
-        assert_eq!(
-            cluster
-                .get_state(A)
-                .get_open_epochs()
-                .get(&EPOCH)
-                .map(|open| &open.accepted)
-                .unwrap()
-                .len(),
-            1
-        );
-        assert_eq!(upload.await.unwrap(), [], "the final entry does not count the submission");
+        cluster.set_interceptor(|_, method, _| match method {
+            StoreCopy::METHOD | DeliverMessages::METHOD => {
+                Err(CallError::Connection("blocked".into()))
+            }
+            _ => Ok(()),
+        });
+        let mut uploads = join_all(cluster.start_all_uploads());
+        assert!(timeout(Duration::from_secs(10), &mut uploads).await.is_err());
+        let manifest = cluster.get_state(A).get_open_epochs()[&EPOCH].manifest.clone();
+        assert_eq!(manifest.unwrap().contributors.len(), MEMBER_COUNT);
+        assert!(cluster.count_share_files("a1") > 0);
+        for verdicts in uploads.await {
+            assert_eq!(verdicts.unwrap(), [], "the final entry does not count the submission");
+        }
     });
 }
 
@@ -95,10 +114,13 @@ fn full_or_stalled_disk_fails_no_submission() {
         cluster.get_machine("a4").file_system.lock().is_full = true;
         let stalled = cluster.get_machine("b4");
         stalled.conditions.send_modify(|conditions| conditions.disk_delay = Duration::from_secs(5));
-        let submissions = cluster.create_submissions();
-        cluster.submit_all(&submissions[..5], &GroupSet::THREE).await;
-        assert!(!cluster.get_state(B).is_sealed(EPOCH), "the receipts waited for the seal");
-        cluster.submit_all(&submissions[5..], &GroupSet::THREE).await;
+        // The receipts cannot follow from a result, so they need the shares' durable copies.
+        block_method(&cluster, DeliverMessages::METHOD);
+        let start_time = Instant::now();
+        cluster.submit_all(&cluster.create_submissions(), &GroupSet::THREE).await;
+        let limit = STALLED_EVALUATION_DELAY + SHARE_COPY_HEDGE_DELAY + Duration::from_millis(500);
+        assert!(start_time.elapsed() < limit, "the receipts waited for the stalled disk");
+        cluster.set_interceptor(|_, _, _| Ok(()));
         cluster.expect_correct_result().await;
     });
 }
@@ -196,8 +218,7 @@ fn shard_is_not_lost_at_the_first_answer_after_a_long_outage() {
             first_fetch_time.get_or_insert_with(Instant::now);
             Ok(())
         });
-        cluster.submit_all(&submissions[1..], &[A]).await;
-        cluster.submit_all(&submissions, &[B, C]).await;
+        submit_some_without_group_a(&cluster, &submissions, 1).await;
         // The third node, which has no copy, becomes the evaluator.
         for node in &cluster.rank_nodes(B, 0)[..2] {
             Fault::Kill.inject_into(&cluster.get_machine(node), Duration::from_millis(300)).await;
@@ -237,8 +258,7 @@ fn acknowledged_shares_survive_two_of_five_voters_of_every_group() {
 fn group_without_a_contributor_fetches_it_from_the_other_two() {
     run_cluster_test(0, 3, async |cluster| {
         let submissions = cluster.create_submissions();
-        cluster.submit_all(&submissions[3..], &[A]).await;
-        cluster.submit_all(&submissions, &[B, C]).await;
+        submit_some_without_group_a(&cluster, &submissions, 3).await;
         cluster.expect_correct_result().await;
     });
 }
@@ -323,9 +343,11 @@ fn copies_share_few_writes_on_a_slow_disk() {
         let slow = cluster.get_machine("a3");
         slow.conditions.send_modify(|conditions| conditions.disk_delay = Duration::from_millis(50));
         let submissions = cluster.create_submissions();
-        let uploads = submissions.iter().cycle().take(30).map(|it| cluster.start_upload(it, &[A]));
+        block_method(&cluster, DeliverMessages::METHOD);
+        let uploads =
+            submissions.iter().cycle().take(30).map(|it| cluster.start_upload(it, &[A, B, C]));
         for verdicts in join_all(uploads).await {
-            assert_eq!(verdicts.unwrap(), [Verdict::Accepted]);
+            assert_eq!(verdicts.unwrap(), [Verdict::Accepted; 3]);
         }
         assert!((1..=2).contains(&cluster.count_share_files("a3")));
     });
@@ -336,7 +358,8 @@ fn node_without_a_majority_deletes_the_shares_of_an_epoch_that_has_ended() {
     // A node that is cut off from the other groups too never gets the entry.
     for (is_isolated, delay_seconds) in [(false, 22), (true, 45)] {
         run_cluster_test(0, 3, async |cluster| {
-            cluster.submit_all(&cluster.create_submissions()[..5], &[A]).await;
+            cluster.upload_until_accepted(&cluster.create_submission(0, EPOCH), A).await;
+            sleep(Duration::from_millis(1_200)).await;
             assert!(cluster.count_share_files("a1") > 0);
             let mut machines = cluster.world.list_machines();
             machines.retain(|it| is_isolated || it.identity.party == Party::Group(A));

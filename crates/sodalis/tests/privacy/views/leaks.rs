@@ -33,9 +33,10 @@ pub fn create_leaking_submission(
     for (shard, blobs) in submission.components.iter_mut().enumerate() {
         let descriptor = &mut submission.descriptors[shard];
         let explicit = descriptor.explicit_component;
-        let first_seed_blob = blobs[(explicit + 1) % 3].clone();
+        let group_count = blobs.len();
+        let first_seed_blob = blobs[(explicit + 1) % group_count].clone();
         let mut masks = vec![0; blobs[explicit].len() - SEED_RANGE.start];
-        for component in [(explicit + 1) % 3, (explicit + 2) % 3] {
+        for component in (0..group_count).filter(|&component| component != explicit) {
             let mut blob = blobs[component].to_vec();
             let seed = &mut blob[SEED_RANGE];
             match leak {
@@ -50,7 +51,7 @@ pub fn create_leaking_submission(
             masks.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
             blobs[component] = blob.into();
         }
-        let position = ShardPosition { layout: &layout, context, shard, group_count: blobs.len() };
+        let position = ShardPosition { layout: &layout, context, shard, group_count };
         // The first pass fixes the commitments, on which the density witness depends.
         for _ in 0..2 {
             descriptor.commit_to_blobs(&position, blobs);

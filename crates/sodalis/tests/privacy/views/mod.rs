@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::SliceRandom;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::member_api::{GetGroupStatus, UploadShard};
-use sodalis_protocol::{Epoch, GroupId, GroupSet, Triple};
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_submitter::Submission;
 
 use self::leaks::{SeedLeak, create_leaking_submission};
@@ -76,13 +76,39 @@ fn publish_input(stepped: &mut SteppedCluster, submissions: &[Submission]) -> St
 
 #[test]
 fn received_bytes_show_only_the_planted_leaks() {
-    let mut stepped = SteppedCluster::start_processes();
-    let groups = Triple::ABC
-        .get_groups()
-        .map(|group| ProxiedGroup::replace_processes(&mut stepped.cluster, group));
-    let (mut views, mut results) = (<[ReceivedView; 3]>::default(), BTreeSet::new());
-    for is_busy in [false, true].repeat(4) {
+    check_received_bytes(GroupSet::THREE, 4);
+}
+
+/// A key or mask that two triples had in common would appear as a repeated block.
+#[test]
+fn received_bytes_of_all_four_triples_show_only_the_planted_leaks() {
+    check_received_bytes(GroupSet::FOUR, 2);
+}
+
+/// Closes the epoch, and keeps its outcome undecided until every triple has evaluated it.
+fn run_all_triples(stepped: &SteppedCluster, groups: &[ProxiedGroup]) {
+    let epoch = stepped.epoch;
+    groups.iter().for_each(|group| group.withhold_vote(epoch));
+    stepped.close_epoch();
+    let count_messages =
+        |triple| groups.iter().map(|it| it.count_engine_messages(epoch, triple)).sum::<usize>();
+    wait_until("every triple has sent as many messages as the first", || {
+        let has_result = groups.iter().all(|group| group.has_voted(epoch));
+        let triples = stepped.cluster.consortium.get_groups().list_triples();
+        (has_result && BTreeSet::from_iter(triples.map(count_messages)).len() == 1).then_some(())
+    });
+    groups.iter().for_each(ProxiedGroup::remove_faults);
+}
+
+fn check_received_bytes(group_ids: GroupSet, epochs_per_input: usize) {
+    let mut stepped = SteppedCluster::start_with_groups(group_ids);
+    let start_proxy = |group| ProxiedGroup::replace_processes(&mut stepped.cluster, group);
+    let groups = Vec::from_iter(group_ids.into_iter().map(start_proxy));
+    let mut views = Vec::from_iter(groups.iter().map(|_| ReceivedView::default()));
+    let mut results = BTreeSet::new();
+    for is_busy in [false, true].repeat(epochs_per_input) {
         let (epoch, submissions) = (stepped.epoch, submit_input(&stepped, is_busy));
+        run_all_triples(&stepped, &groups);
         results.insert(publish_input(&mut stepped, &submissions));
         let layout = stepped.cluster.consortium.get_configuration(epoch).create_layout(epoch);
         for (group, view) in groups.iter().zip(&mut views) {
@@ -91,9 +117,8 @@ fn received_bytes_show_only_the_planted_leaks() {
     }
 
     assert_eq!(results.len(), 1, "the inputs' results differ: {results:?}");
-    let planted_sizes = [&["member m07: group.status.v1"][..], &[], &[]];
-    for ((group, view), planted_sizes) in GroupSet::THREE.into_iter().zip(views).zip(planted_sizes)
-    {
+    let planted_sizes = [&["member m07: group.status.v1"][..], &[], &[], &[]];
+    for ((group, view), planted_sizes) in group_ids.into_iter().zip(views).zip(planted_sizes) {
         assert!(view.count_positions() > 100, "group {group} recorded too few messages");
         assert_eq!(view.list_varying_sizes(), planted_sizes, "group {group}");
         assert_eq!(

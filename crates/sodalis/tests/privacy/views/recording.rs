@@ -35,7 +35,10 @@ impl ReceivedView {
             {
                 let (shard, sequence_number) =
                     (delivery.session_id.shard_id.shard, delivery.sequence_number);
-                shape.insert(format!("{position} {shard} {sequence_number}"), vec![payload.len()]);
+                shape.insert(
+                    format!("{position} {} {shard} {sequence_number}", delivery.session_id.triple),
+                    vec![payload.len()],
+                );
                 if self.request_ids.insert((sender.clone(), Digest::hash_value("id", delivery))) {
                     self.add_engine_message(sender, payload);
                 }
@@ -75,9 +78,9 @@ impl ReceivedView {
         self.add_bytes(sender, &format!("{kind:?}"), &payload[public_length..]);
     }
 
-    fn add_components(&mut self, sender: &Party, layout: &Layout, shard: usize, pair: &[Bytes]) {
+    fn add_components(&mut self, sender: &Party, layout: &Layout, shard: usize, blobs: &[Bytes]) {
         let mut sum = vec![0; layout.get_shard_size(shard)];
-        for blob in pair {
+        for blob in blobs {
             let kind = if blob.len() == SEED_RANGE.end { "seeds" } else { "explicit components" };
             self.add_bytes(sender, "salts", &blob[1..SEED_RANGE.start]);
             self.add_bytes(sender, kind, &blob[SEED_RANGE.start..]);
