@@ -12,7 +12,7 @@ fn create_findings() -> Findings {
     let source = json!({
         "prefix": "11.0.113.0/24", "min_members": 3, "kinds": ["scan"], "hosts": ["11.0.113.7/32"],
         "services": ["telnet"], "vectors": [], "min_packets": 1000, "min_destinations": 16,
-        "min_ports": 1, "min_flooded_destinations": 0,
+        "min_ports": 1, "min_flooded_destinations": 0, "host_roles": [["scanner"]],
     });
     Findings {
         sources: vec![serde_json::from_value(source).unwrap()],
@@ -59,8 +59,10 @@ fn list_mutations(value: &Value) -> Vec<Value> {
                     fields[key] = new;
                     fields
                 });
-                // Results of release 0.1.0 lack these fields.
-                let is_optional = key.ends_with("_contributors") && *field == json!([]);
+                // Results of earlier releases lack these fields.
+                let is_optional = *field == json!([])
+                    && (key.ends_with("_contributors")
+                        || ["host_roles", "reflection_ports"].contains(&&**key));
                 changed.chain((!is_optional).then_some(without_field)).map(Value::Object)
             })
             .collect(),
