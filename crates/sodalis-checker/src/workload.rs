@@ -12,10 +12,8 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-/// The default `scan_min_service_addresses`, which applies to [`SHARED_PORT`].
-pub const SCAN_THRESHOLD: u32 = 3;
-/// The default `scan_min_probes`, which applies to ports of no known service.
-const HIGH_PORT_SCAN_THRESHOLD: u32 = 5;
+/// The default `scan_min_probes`.
+pub const SCAN_THRESHOLD: u32 = 5;
 /// The default `flood_min_sampled_packets`.
 const FLOOD_THRESHOLD: u32 = 10;
 /// Twice the default `flood_min_packets_per_second`.
@@ -24,8 +22,8 @@ const MARKERS_PER_EPOCH: u64 = 1 << 10;
 /// Marker addresses repeat after 1,024 epochs, which is longer than the scan window.
 const ADDRESS_COUNT: u64 = 1 << 20;
 pub const MAX_MEMBER_COUNT: usize = 64;
-/// The only port that several members see probes to.
-pub const SHARED_PORT: u16 = 23;
+/// The only port that several members see probes to. `scan_min_service_addresses` does not apply to it.
+pub const SHARED_PORT: u16 = 80;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
@@ -119,15 +117,14 @@ impl Workload {
             {
                 sighting.address = change_host(sighting.address, index as u8 + 1);
             }
-            let private_scan = create_scan(0, HIGH_PORT_SCAN_THRESHOLD);
-            markers.add_source(member_index, 1, private_scan)[0].port =
+            markers.add_source(member_index, 1, at_threshold)[0].port =
                 10_000 + member_index as u16;
             markers.add_source(member_index, 3, create_scan(SCAN_THRESHOLD - 2, 2));
             markers.add_source(member_index, 3, Behavior::Flood { packet_count: FLOOD_THRESHOLD });
         }
         for behavior in [
             below_threshold,
-            create_scan(1, SCAN_THRESHOLD - 2),
+            create_scan(2, SCAN_THRESHOLD - 3),
             Behavior::Flood { packet_count: FLOOD_THRESHOLD - 1 },
             Behavior::Backscatter,
         ] {

@@ -12,7 +12,7 @@ use sodalis_host::{Host, read_json_file, write_json_file};
 const MAX_SILENCE_MILLIS: u64 = 24 * 3_600_000;
 const REWRITE_INTERVAL_MILLIS: u64 = 3_600_000;
 /// As many as a listener keeps exporters.
-const MAX_RESTORED_COUNT: usize = 4096;
+const MAX_RESTORED_COUNT: usize = 16_384;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct SavedExporters {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_flow::{ExporterHealth, Rejections};
 use tokio::time::Instant;
 
+use super::OtherExporters;
 use super::socket::FlowSocket;
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -39,6 +40,8 @@ pub struct ListenerHealth {
     pub rejections: Rejections,
     pub forward_failures: u64,
     pub exporters: Vec<ExporterHealth>,
+    /// Present if the listener has too many exporters to list them all.
+    pub other_exporters: Option<OtherExporters>,
 }
 
 impl ListenerHealth {
@@ -51,6 +54,7 @@ impl ListenerHealth {
             rejections: Rejections::default(),
             forward_failures: 0,
             exporters: Vec::new(),
+            other_exporters: None,
         }
     }
 
@@ -81,6 +85,15 @@ impl ListenerHealth {
         for exporter in &self.exporters {
             let prefix_address = |warning| format!("exporter {}: {warning}", exporter.address);
             warnings.extend(exporter.list_warnings().into_iter().map(prefix_address));
+        }
+        if let Some(others) = &self.other_exporters {
+            let listed_count = others.silent_addresses.len() + others.faulty_addresses.len();
+            let total_count = others.silent_count.saturating_add(others.faulty_count);
+            if let count @ 1.. = total_count.saturating_sub(listed_count) {
+                warnings.push(format!(
+                    "{count} further exporters are silent or have warnings, and are not listed"
+                ));
+            }
         }
         warnings
     }

@@ -9,6 +9,7 @@ mod collector_list;
 mod config;
 mod epoch_counter;
 mod exporter_file;
+mod exporter_summary;
 mod forwarder;
 mod frames;
 mod health;
@@ -44,13 +45,14 @@ pub use clock::{
     ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
 };
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
+pub use exporter_summary::OtherExporters;
 pub use frames::LinkSettings;
 pub use health::{CollectorHealth, ListenerHealth};
 pub use meter::{TrafficTotals, WatchedSources};
 pub(crate) use metrics::register_health_metrics;
 pub use process::run_collector;
 pub use sink::{Assignment, CountSink};
-pub use uplink::Uplink;
+pub use uplink::{CollectorReplaced, Uplink};
 pub use versions::VersionFollower;
 
 use self::epoch_counter::EpochCounter;
@@ -134,11 +136,13 @@ async fn supervise_listener(
     mut exporter_file: ExporterFile,
     sink: Arc<dyn CountSink>,
 ) {
+    let mut summarizer = exporter_summary::ExporterSummarizer::default();
     let mut warnings = health::WarningLog::default();
     loop {
         warnings.log_changes(&health);
         exporter_file.add_silent_exporters(&mut health.exporters);
-        sink.update_health(health.clone());
+        let now_millis = sink.get_assignment().map_or(0, |(_, millis)| millis);
+        sink.update_health(summarizer.summarize_health(health.clone(), now_millis));
         exporter_file.save_exporters(&health.exporters).await;
         if snapshots.changed().await.is_err() {
             return;

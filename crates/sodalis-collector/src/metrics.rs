@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::LazyLock;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
-use sodalis_flow::ExporterCounters;
+use sodalis_flow::{ExporterCounters, ExporterHealth};
 use sodalis_protocol::Name;
 
 use super::{CollectorHealth, ListenerHealth};
@@ -71,9 +72,8 @@ impl<F: Fn() -> Vec<(Name, CollectorHealth)> + Send + Sync + 'static> Collector
             let labels = vec![("collector", name.to_string())];
             for listener in &collector.listeners {
                 let labels = [&labels[..], &[("listener", listener.address.to_string())]].concat();
-                for exporter in &listener.exporters {
-                    let label = ("exporter", exporter.address.to_string());
-                    exporters.push(([&labels[..], &[label]].concat(), &exporter.counters));
+                for (exporter, counters) in list_exporter_series(listener) {
+                    exporters.push(([&labels[..], &[("exporter", exporter)]].concat(), counters));
                 }
                 listeners.push((labels, listener));
             }
@@ -83,6 +83,23 @@ impl<F: Fn() -> Vec<(Name, CollectorHealth)> + Send + Sync + 'static> Collector
         encode_counters(&mut encoder, &LISTENER_COUNTERS, &listeners)?;
         encode_counters(&mut encoder, &EXPORTER_COUNTERS, &exporters)
     }
+}
+
+/// Returns the label and the counters of each exporter's series. Each count is in only one of them.
+fn list_exporter_series(listener: &ListenerHealth) -> Vec<(String, &ExporterCounters)> {
+    static ZEROS: LazyLock<ExporterCounters> = LazyLock::new(Default::default);
+    let others = listener.other_exporters.as_ref();
+    let named = listener.exporters.iter().filter_map(
+        |ExporterHealth { address, counters, .. }| match others {
+            // A series that does not increase raises the alert for a silent exporter.
+            Some(others) if others.silent_addresses.contains(address) => {
+                Some((address.to_string(), &*ZEROS))
+            }
+            Some(others) if others.faulty_addresses.contains(address) => None,
+            _ => Some((address.to_string(), counters)),
+        },
+    );
+    named.chain(others.map(|others| ("other".into(), &others.counters))).collect()
 }
 
 fn encode_counters<T>(

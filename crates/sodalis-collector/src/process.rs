@@ -40,7 +40,9 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     register_health_metrics(&mut registry, move || {
         // Any local user can read these metrics. The gateway's have the exporters' counters.
         let mut health = metrics_uplink.get_health();
-        health.listeners.iter_mut().for_each(|listener| listener.exporters.clear());
+        health.listeners.iter_mut().for_each(|listener| {
+            (listener.exporters, listener.other_exporters) = Default::default()
+        });
         vec![(name.clone(), health)]
     });
     let health_client = Client::new(transport.clone());
@@ -52,7 +54,7 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     tracing::info!(%party, listen = ?collector.get_addresses(), "collector started");
     let (client, gateway) = (Client::new(transport), Peer { party, address: config.gateway });
     tokio::select! {
-        never = uplink.send_counts(&client, &gateway) => match never {},
+        replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
         never = versions.follow_files() => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},

@@ -155,11 +155,19 @@ struct GatewayVersions {
     configuration_version: u32,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a newer process is connected to the gateway with this collector's name; stop one of the two, or issue \
+     each a certificate with its own name"
+)]
+pub struct CollectorReplaced;
+
 /// Queues counts, and delivers each batch to each gateway process at most once.
 pub struct Uplink {
     state: Mutex<State>,
     gateway_versions: watch::Sender<Option<GatewayVersions>>,
     instance: u64,
+    start_time: Instant,
     settings: LinkSettings,
     host: Arc<dyn Host>,
 }
@@ -183,7 +191,14 @@ impl Uplink {
             gateway_open_epoch: Epoch(0),
         });
         let (instance, gateway_versions) = (host.generate_public_random(), Default::default());
-        Arc::new(Self { state, gateway_versions, instance, settings, host })
+        Arc::new(Self {
+            state,
+            gateway_versions,
+            instance,
+            start_time: Instant::now(),
+            settings,
+            host,
+        })
     }
 
     pub fn get_health(&self) -> CollectorHealth {
@@ -196,16 +211,16 @@ impl Uplink {
         self.get_assignment().map(drop).ok_or_else(|| error.to_owned())
     }
 
-    /// Sends heartbeats and the queued counts to `gateway`.
-    pub async fn send_counts(&self, client: &Client, gateway: &Peer) -> Infallible {
+    /// Sends heartbeats and the queued counts to `gateway`, until a newer process replaces this one.
+    pub async fn send_counts(&self, client: &Client, gateway: &Peer) -> CollectorReplaced {
         let file = SavedFile::<CollectorList>::new(self.host.clone());
         let collectors = watch::Sender::new(file.load_content().await.collectors);
         tokio::select! {
             biased;
-            never = file.save_changes(&collectors) => never,
-            never = self.send_heartbeats(client, gateway, &collectors) => never,
-            never = self.fetch_assignments(client, gateway) => never,
-            never = self.send_frames(client, gateway) => never,
+            never = file.save_changes(&collectors) => match never {},
+            replaced = self.send_heartbeats(client, gateway, &collectors) => replaced,
+            never = self.fetch_assignments(client, gateway) => match never {},
+            never = self.send_frames(client, gateway) => match never {},
         }
     }
 
@@ -257,7 +272,7 @@ impl Uplink {
         client: &Client,
         gateway: &Peer,
         collectors: &watch::Sender<BTreeSet<Name>>,
-    ) -> Infallible {
+    ) -> CollectorReplaced {
         let send_heartbeat = async || {
             let heartbeat = {
                 let mut state = self.state.lock();
@@ -271,6 +286,7 @@ impl Uplink {
                         .find_past_epoch(MAX_CONFIRMATION_MILLIS)
                         .unwrap_or_default(),
                     mbit_per_second: self.settings.mbit_per_second.get(),
+                    uptime_millis: self.start_time.elapsed().as_millis() as u64,
                 };
                 Heartbeat::new(self.instance, collectors.borrow().clone(), &state)
             };
@@ -285,6 +301,9 @@ impl Uplink {
                 biased;
                 // `send_frames` reports an unreachable gateway.
                 Some((sent_at @ LocalTime { instant, .. }, result)) = calls.next() => if let Ok(response) = result && instant >= last_sent_at {
+                    if let GatewayState { is_replaced: true, .. } = response {
+                        return CollectorReplaced;
+                    }
                     last_sent_at = instant;
                     let GatewayState { clock, .. } = response;
                     if clock.accuracy != ClockAccuracy::Unsynchronized {

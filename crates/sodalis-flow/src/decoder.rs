@@ -24,7 +24,7 @@ use crate::{
     sflow,
 };
 
-pub(crate) const MAX_EXPORTERS: usize = 4096;
+pub(crate) const MAX_EXPORTERS: usize = 16_384;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum ExportProtocol {

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use crate::{Direction, FlowRecord, protocol};
@@ -19,7 +20,8 @@ pub(crate) const LONG_FLOW_MILLIS: u32 = 65_000;
 
 /// Totals since the decoder first saw an exporter. After about a million records, those that describe
 /// a field other than the sampling interval are estimated from a sample of the datagrams.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Pod, Zeroable)]
+#[repr(C)]
 pub struct ExporterCounters {
     pub datagrams: u64,
     pub malformed_datagrams: u64,
@@ -83,6 +85,15 @@ pub(crate) enum SkipReason {
 }
 
 impl ExporterCounters {
+    /// Adds the increase of each counter from `previous` to `current`.
+    pub fn add_increase(&mut self, previous: &Self, current: &Self) {
+        type Counters = [u64; size_of::<ExporterCounters>() / size_of::<u64>()];
+        let [previous, current] = [previous, current].map(bytemuck::cast_ref::<_, Counters>);
+        for (index, total) in bytemuck::cast_mut::<_, Counters>(self).iter_mut().enumerate() {
+            *total = total.saturating_add(current[index].saturating_sub(previous[index]));
+        }
+    }
+
     pub(crate) fn count_skipped(&mut self, reason: SkipReason) {
         *match reason {
             SkipReason::NotIp => &mut self.skipped_not_ip,

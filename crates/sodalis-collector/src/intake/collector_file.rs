@@ -1,6 +1,6 @@
 //! Keeps the expected collectors across a restart, so that one that does not return is missed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 
@@ -11,7 +11,7 @@ use super::Intake;
 use super::collectors::CollectorTable;
 use crate::saved_file::FileContent;
 
-/// Format 1 has neither the key `format` nor `process_counts`, and is read in the same way.
+/// Format 1 lacks the key `format`, and is read in the same way. The key `process_counts` is ignored.
 const FORMAT: u32 = 2;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -21,9 +21,6 @@ pub(super) struct SavedCollectors {
     collectors: BTreeSet<Name>,
     #[serde(default)]
     removed_collectors: BTreeSet<Name>,
-    /// Of each name that several processes share.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    process_counts: BTreeMap<Name, usize>,
     /// Whether any process of this gateway has received a flow record.
     pub has_records: bool,
 }
@@ -42,8 +39,8 @@ impl FileContent for SavedCollectors {
         }
         let has_records = self.has_records || table.has_records;
         let removed_collectors = table.removed_names.clone();
-        let (collectors, process_counts) = (table.list_remote_names(), table.list_process_counts());
-        Self { format: (), collectors, removed_collectors, process_counts, has_records }
+        let collectors = table.list_remote_names();
+        Self { format: (), collectors, removed_collectors, has_records }
     }
 }
 
@@ -75,7 +72,6 @@ impl Intake {
         let saved = self.shared.collector_file.load_content().await;
         self.shared.collectors.send_modify(|table| {
             table.expect_collectors(saved.collectors);
-            table.expect_processes(saved.process_counts);
             table.removed_names = saved.removed_collectors;
         });
     }

@@ -10,6 +10,7 @@ use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_ARRIVAL_TIMEOUT, MAX_COUNT_DELAY,
 };
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
+use tokio::time::Instant;
 
 use super::{CollectorState, PushFrame};
 use crate::frames::FrameAssembler;
@@ -31,7 +32,7 @@ pub struct CollectorStatus {
     pub name: Name,
     /// Whether `silent_millis` is less than [`COLLECTOR_TIMEOUT`].
     pub is_reachable: bool,
-    /// The time since its last message, or since the gateway's start. Of several processes, the longest.
+    /// The time since its last message, or since the gateway's start.
     pub silent_millis: u64,
     pub warnings: Vec<String>,
     pub health: CollectorHealth,
@@ -75,12 +76,24 @@ pub(super) struct Instance {
     received_bytes: u64,
     /// The epoch in which its last frame left.
     frame_epoch: Epoch,
+    /// The arrival of its least delayed heartbeat, and the uptime that this stated.
+    uptime: Option<(Instant, Duration)>,
 }
 
 impl Instance {
     pub fn record_frame(&mut self, frame: &PushFrame) {
         self.received_bytes += u64::from(u32::from_le_bytes(frame.padded_length));
         self.frame_epoch = Epoch(u64::from_le_bytes(frame.epoch));
+    }
+
+    fn get_uptime(&self, now: Instant) -> Option<Duration> {
+        self.uptime.map(|(arrival, uptime)| uptime.saturating_add(now - arrival))
+    }
+
+    pub fn record_uptime(&mut self, uptime: Duration, now: Instant) {
+        if Some(uptime) > self.get_uptime(now) {
+            self.uptime = Some((now, uptime));
+        }
     }
 
     pub fn update_state(&mut self, state: CollectorState) {
@@ -155,30 +168,13 @@ struct Collector {
     instances: BTreeMap<u64, Instance>,
     /// The time for which this process of the gateway has expected it.
     age: Duration,
-    /// The most processes that have run together at a close, under this one name.
-    process_count: usize,
     health: Arc<CollectorHealth>,
 }
 
 impl Collector {
-    /// Returns the time since all of the expected processes were last heard.
+    /// Returns the time since any of its processes was last heard.
     fn get_silence(&self) -> Duration {
-        let mut silences: Vec<_> = self.instances.values().map(|it| it.silence).collect();
-        silences.sort_unstable();
-        silences.get(self.process_count.saturating_sub(1)).copied().unwrap_or(self.age)
-    }
-
-    fn iter_running_instances(&self) -> impl Iterator<Item = &Instance> {
-        self.instances.values().filter(|instance| instance.silence < COLLECTOR_TIMEOUT)
-    }
-
-    /// A process and its successor can both seem to run, but never count on both sides of one close.
-    fn count_concurrent_processes(&self) -> usize {
-        let watermark = self.iter_running_instances().map(|it| it.progress.watermark).max();
-        let progresses = self.iter_running_instances().map(|instance| &instance.progress);
-        progresses
-            .filter(|it| Some(it.watermark) == watermark && it.start_epoch < it.watermark)
-            .count()
+        self.instances.values().map(|instance| instance.silence).min().unwrap_or(self.age)
     }
 
     /// Returns `None` while a process that may be running has not confirmed the close of `epoch`.
@@ -187,7 +183,7 @@ impl Collector {
             .instances
             .values()
             .partition(|instance| instance.list_losses(epoch, wait).is_some());
-        let is_missing = confirmed.len() < self.process_count.max(1);
+        let is_missing = confirmed.is_empty();
         if unconfirmed.iter().any(|instance| instance.silence < COLLECTOR_TIMEOUT)
             || is_missing && self.get_silence() < COLLECTOR_TIMEOUT
         {
@@ -237,32 +233,25 @@ impl CollectorTable {
         self.remote.keys().filter(|_| !self.is_list_lost).cloned().collect()
     }
 
-    /// Returns the number of processes of each name that has more than one.
-    pub fn list_process_counts(&self) -> BTreeMap<Name, usize> {
-        let shared = self.remote.iter().filter(|(_, collector)| collector.process_count > 1);
-        shared.map(|(name, collector)| (name.clone(), collector.process_count)).collect()
+    /// Returns whether a process that started after `instance` is running as the collector `name`.
+    pub fn has_newer_process(&self, name: &Name, instance: u64, now: Instant) -> bool {
+        self.remote.get(name).is_some_and(|Collector { instances, .. }| {
+            let uptime = instances.get(&instance).and_then(|it| it.get_uptime(now));
+            let running = instances.values().filter(|it| it.silence < COLLECTOR_TIMEOUT);
+            running.filter_map(|it| it.get_uptime(now)).any(|other| Some(other) < uptime)
+        })
     }
 
-    pub fn expect_processes(&mut self, process_counts: BTreeMap<Name, usize>) {
-        for (name, process_count) in process_counts {
-            self.remote.entry(name).or_default().process_count = process_count;
-        }
-    }
-
-    /// Of several processes with this name, it removes only those that have stopped.
     pub fn remove_collector(&mut self, name: &Name) -> Result<(), RemovalError> {
         let collector =
             self.remote.get_mut(name).ok_or_else(|| RemovalError::Unknown(name.clone()))?;
         if collector.get_silence() < COLLECTOR_TIMEOUT {
             return Err(RemovalError::Running(name.clone()));
         }
-        collector.process_count = collector.iter_running_instances().count();
-        if collector.process_count == 0 {
-            let instances = std::mem::take(&mut collector.instances).into_iter();
-            self.removed_instances.extend(instances.map(|(id, it)| ((name.clone(), id), it)));
-            self.remote.remove(name);
-            self.removed_names.insert(name.clone());
-        }
+        let instances = std::mem::take(&mut collector.instances).into_iter();
+        self.removed_instances.extend(instances.map(|(id, it)| ((name.clone(), id), it)));
+        self.remote.remove(name);
+        self.removed_names.insert(name.clone());
         Ok(())
     }
 
@@ -295,12 +284,7 @@ impl CollectorTable {
 
     /// Adds `duration`, during which the gateway was running, to the silence of each collector.
     pub fn add_silence(&mut self, duration: Duration) {
-        for (name, collector) in &mut self.remote {
-            let process_count = collector.count_concurrent_processes();
-            if process_count > collector.process_count.max(1) {
-                tracing::warn!(collector = %name, process_count, "several processes share this name; all are expected");
-                collector.process_count = process_count;
-            }
+        for collector in self.remote.values_mut() {
             collector.age += duration;
             collector.instances.retain(|_, instance| instance.add_silence(duration));
         }

@@ -15,7 +15,7 @@ use crate::progress::{MAX_LOSS_COUNT, Progress};
 use crate::{Assignment, ClockReading, CollectorHealth, TrafficTotals};
 
 /// The longest encoding of a [`CollectorState`]. An epoch takes up to 10 bytes, and a cause one.
-const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 4);
+const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 5);
 
 /// Delivers counts, in [`PushFrame`]s. The gateway ignores a message that it has seen, and counts
 /// that its restored window may hold, so neither a retry nor a restart counts them twice.
@@ -86,6 +86,8 @@ pub(crate) struct CollectorState {
     pub expected_watermark: Epoch,
     /// Its `link_mbit_per_second`.
     pub mbit_per_second: u16,
+    /// The time since the start of its process.
+    pub uptime_millis: u64,
 }
 
 impl Heartbeat {
@@ -116,6 +118,8 @@ pub(crate) struct GatewayState {
     pub open_epoch: Epoch,
     pub assignment_version: u64,
     pub configuration_version: u32,
+    /// Whether a process that started later is connected with the same name. The receiver must then exit.
+    pub is_replaced: bool,
     /// Each collector keeps a copy, from which a gateway with a lost disk restores the list.
     pub expected_collectors: BTreeSet<Name>,
 }

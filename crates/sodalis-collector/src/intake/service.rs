@@ -2,10 +2,12 @@
 
 use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sodalis_net::{CallError, Caller, Router};
 use sodalis_protocol::Name;
 use sodalis_protocol::rpc::decode_value;
+use tokio::time::Instant;
 
 use super::Shared;
 use super::collectors::CollectorTable;
@@ -32,10 +34,15 @@ impl Shared {
         heartbeat: Heartbeat,
     ) -> Result<GatewayState, CallError> {
         let state = heartbeat.decode_state().map_err(CallError::from_invalid_request)?;
+        let now = Instant::now();
         self.collectors.send_modify(|table| {
             table.restore_from_collector(heartbeat.expected_collectors);
-            table.record_message(&caller.name, heartbeat.instance).update_state(state);
+            let instance = table.record_message(&caller.name, heartbeat.instance);
+            instance.record_uptime(Duration::from_millis(state.uptime_millis), now);
+            instance.update_state(state);
         });
+        let is_replaced =
+            self.collectors.borrow().has_newer_process(&caller.name, heartbeat.instance, now);
         let (mut clock, first_usable_epoch) = ((self.clock)(), *self.get_usable_epochs().start());
         if clock.is_stale {
             // The collector then continues its own time, which is right.
@@ -51,6 +58,7 @@ impl Shared {
             open_epoch,
             assignment_version,
             configuration_version,
+            is_replaced,
             expected_collectors: self.collectors.borrow().list_remote_names(),
         })
     }

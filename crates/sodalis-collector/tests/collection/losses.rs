@@ -6,7 +6,7 @@ use std::time::Duration;
 use sodalis_collector::intake::{FlowHistory, RemovalError};
 use sodalis_collector::{ClockAccuracy, CountSink, ListenerHealth, Uplink};
 use sodalis_detect::Counts;
-use sodalis_flow::{Decoder, ExporterHealth, ExporterPolicy};
+use sodalis_flow::{Decoder, ExporterPolicy};
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::testing::TestConsortium;
@@ -353,6 +353,7 @@ async fn records_from_before_a_gateways_start_are_no_flows_since_it() {
         rejections: Default::default(),
         forward_failures: 0,
         exporters,
+        other_exporters: None,
     });
     gateway.restart_gateway();
     for _ in 0..100 {
@@ -385,34 +386,24 @@ async fn gateway_without_any_list_of_collectors_stays_partial_unless_the_member_
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_of_two_collectors_with_the_same_name_is_missed_until_it_returns() {
+async fn newer_process_replaces_the_running_one_with_its_name() {
     let mut gateway = TestGateway::start_gateway();
-    let (first, first_task) = gateway.connect_uplink().await;
-    let (second, task) = gateway.connect_uplink().await;
-    run_epoch(&gateway, 0, &[&first, &second]).await;
-    drop(task);
-    run_epoch(&gateway, 1, &[&first]).await;
-    let causes = run_epoch(&gateway, 2, &[&first]).await;
-    assert_eq!(causes, [CollectorUnreachable], "expected the stopped process to be missed");
-    let name: Name = "edge".parse().unwrap();
-    assert_eq!(gateway.intake.list_unreachable_collectors(), std::slice::from_ref(&name));
+    let (earlier, earlier_task) = gateway.connect_uplink().await;
+    run_epoch(&gateway, 0, &[&earlier]).await;
+    let (later, later_task) = gateway.connect_uplink().await;
+    assert!(run_epoch(&gateway, 1, &[&earlier, &later]).await.contains(&CollectorStarted));
+    sleep(COLLECTOR_TIMEOUT).await;
+    assert!(earlier_task.is_finished() && !later_task.is_finished());
+    run_epoch(&gateway, 2, &[&later]).await;
+    assert_eq!(run_epoch(&gateway, 3, &[&later]).await, [WindowGap]);
 
-    let (second, task) = gateway.connect_uplink().await;
-    assert_eq!(run_epoch(&gateway, 3, &[&first, &second]).await, [CollectorStarted]);
-    assert_eq!(run_epoch(&gateway, 4, &[&first, &second]).await, [WindowGap]);
-    assert_eq!(gateway.intake.remove_collector(&name), Err(RemovalError::Running(name.clone())));
-
-    // A restarted gateway misses it too, until it is removed.
-    drop(task);
     gateway.intake.save_collectors().await.unwrap();
     gateway.restart_gateway();
     gateway.intake.restore_collectors().await;
-    run_epoch(&gateway, 5, &[&first]).await;
-    assert_eq!(run_epoch(&gateway, 6, &[&first]).await, [CollectorUnreachable]);
-    gateway.intake.remove_collector(&name).unwrap();
-    assert_eq!(run_epoch(&gateway, 7, &[&first]).await, [WindowGap]);
-    drop(first_task);
-    assert_eq!(run_epoch(&gateway, 8, &[]).await, [CollectorUnreachable]);
+    run_epoch(&gateway, 4, &[&later]).await;
+    assert_eq!(run_epoch(&gateway, 5, &[&later]).await, [WindowGap]);
+    drop(later_task);
+    assert_eq!(run_epoch(&gateway, 6, &[]).await, [CollectorUnreachable]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -426,55 +417,4 @@ async fn successor_that_starts_at_once_is_no_second_process() {
     let (uplink, _task) = gateway.connect_uplink().await;
     run_epoch(&gateway, 3, &[&uplink]).await;
     assert_eq!(run_epoch(&gateway, 4, &[&uplink]).await, [WindowGap]);
-}
-
-/// States that `uplink` has received a record from one exporter at `last_arrival_unix_millis`.
-fn report_exporter(uplink: &Uplink, last_arrival_unix_millis: u64) {
-    let mut exporter = ExporterHealth::new([192, 0, 2, 1].into());
-    exporter.counters.records = 1;
-    uplink.update_health(ListenerHealth {
-        address: LISTENER,
-        requested_buffer_bytes: 0,
-        granted_buffer_bytes: 0,
-        kernel_drops: None,
-        rejections: Default::default(),
-        forward_failures: 0,
-        exporters: vec![ExporterHealth { last_arrival_unix_millis, ..exporter }],
-    });
-}
-
-/// Stops the earlier of two processes with one name, and returns the causes of a much later epoch.
-/// With `has_record`, the other process then receives a record with its exporter's address.
-async fn stop_earlier_process(has_record: bool) -> Vec<LossCause> {
-    let gateway = TestGateway::start_gateway();
-    let (earlier, task) = gateway.connect_uplink().await;
-    report_exporter(&earlier, 20);
-    run_epoch(&gateway, 0, &[&earlier]).await;
-    let (later, _task) = gateway.connect_uplink().await;
-    run_epoch(&gateway, 1, &[&earlier, &later]).await;
-    sleep(COLLECTOR_TIMEOUT).await;
-    drop(task);
-    if has_record {
-        report_exporter(&later, 30);
-    }
-    for index in 2..5 {
-        run_epoch(&gateway, index, &[&later]).await;
-    }
-    run_epoch(&gateway, 5, &[&later]).await
-}
-
-#[tokio::test(start_paused = true)]
-async fn forged_record_does_not_end_the_mark_of_a_stopped_process() {
-    for has_record in [false, true] {
-        let causes = stop_earlier_process(has_record).await;
-        assert_eq!(causes, [CollectorUnreachable], "has_record={has_record}");
-    }
-}
-
-/// The gateway receives the same messages as with a forged record, so only one test can pass.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the member stays partial after the move")]
-async fn successor_that_overlaps_a_close_replaces_the_stopped_process() {
-    let causes = stop_earlier_process(true).await;
-    assert_eq!(causes, [WindowGap], "the member stays partial after the move");
 }

@@ -234,8 +234,7 @@ impl TestGateway {
         let uplink = Uplink::new(self.host.clone(), Default::default());
         let (client, sender) = (Client::new(self.link.clone()), uplink.clone());
         let gateway = get_gateway_peer();
-        let task =
-            tokio::spawn(async move { match sender.send_counts(&client, &gateway).await {} });
+        let task = tokio::spawn(async move { _ = sender.send_counts(&client, &gateway).await });
         wait_until("the uplink is connected", || uplink.get_assignment().is_some()).await;
         (uplink, AbortOnDropHandle::new(task))
     }

@@ -9,7 +9,7 @@ use crate::support::{
 /// Sends the probes of each source to m01, m02 and m03, split between the embedded collector and
 /// the processes `c1` and `c2`. Returns the released prefixes, once there are `source_count`.
 fn publish_split_probes(cluster: &TestCluster, source_count: usize) -> Vec<String> {
-    let probe_counts = [("11.0.1.7", [2, 2, 1]), ("11.0.2.7", [2, 1, 1]), ("11.0.3.7", [2, 0, 3])];
+    let probe_counts = [("11.0.1.7", [2, 2, 1]), ("11.0.2.7", [1, 0, 1]), ("11.0.3.7", [2, 0, 3])];
     let result = cluster.repeat_until_released(source_count, || {
         for (member_index, member) in ["m01", "m02", "m03"].into_iter().enumerate() {
             for (collector_index, suffix) in ["", "-c1", "-c2"].into_iter().enumerate() {
