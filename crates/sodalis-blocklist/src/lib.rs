@@ -18,10 +18,13 @@ pub use allowlist::{
     parse_prefix, read_allowlist, write_allowlist,
 };
 pub use evidence::{Action, Evidence};
-pub use formats::crowdsec::{BouncerKind, Decision, DecisionFilter, DecisionLog, Delivery, Poll};
+pub use formats::crowdsec::{
+    BouncerKind, DELETION_RETENTION_SECONDS, Decision, DecisionFilter, DecisionLog, Delivery,
+    MAX_LAPSED_BAN_COUNT, Poll, SentBan,
+};
 pub use formats::misp::MispEvent;
 pub use formats::{Format, FormatContext, format_address_or_prefix};
-pub use listing::{Listing, Listings};
+pub use listing::{Listing, Listings, StoredEntry};
 pub use name_servers::{RootZoneError, parse_root_zone};
 pub use policy::{OutputPolicy, Selections};
 pub use protection::{

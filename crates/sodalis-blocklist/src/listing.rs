@@ -9,7 +9,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Source;
 
 use crate::ranking::retain_strongest;
-use crate::{BlocklistEntry, BlocklistSettings, Evidence};
+use crate::{BlocklistSettings, Evidence};
 
 /// Bounds the memory at 256 MiB. It exceeds 60 epochs of 65,536 hosts that never recur.
 const MAX_OBSERVATION_COUNT: usize = 4 << 20;
@@ -22,6 +22,15 @@ pub struct Listing {
     pub first_epoch: Epoch,
     pub last_epoch: Epoch,
     pub evidence: Evidence,
+}
+
+/// What a gateway remembers of a blocklist entry across a restart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct StoredEntry {
+    pub prefix: IpNet,
+    pub first_epoch: Epoch,
+    /// In Unix seconds.
+    pub expiry_second: i64,
 }
 
 impl Listing {
@@ -121,12 +130,12 @@ impl Listings {
     /// a restart, unless that entry had expired by then.
     pub fn restore_first_epochs(
         &mut self,
-        entries: &[BlocklistEntry],
+        entries: &[StoredEntry],
         get_close_time: impl Fn(Epoch) -> Timestamp,
     ) {
         for listing in &mut self.observations {
             if let Ok(index) = entries.binary_search_by_key(&listing.prefix, |entry| entry.prefix)
-                && get_close_time(listing.first_epoch) < entries[index].expires
+                && get_close_time(listing.first_epoch).as_second() < entries[index].expiry_second
             {
                 listing.first_epoch = listing.first_epoch.min(entries[index].first_epoch);
             }

@@ -61,6 +61,9 @@ pub struct BlocklistSummary {
     pub omitted_count: usize,
     /// Entries that an output's policy does not select.
     pub filtered_count: usize,
+    /// The UDP source ports of the reflected floods in the unexpired results, in ascending order.
+    #[serde(default)]
+    pub reflection_ports: Vec<u16>,
     /// When the entries or `omitted_count` last changed, in Unix seconds.
     #[serde(skip)]
     pub modified_second: Option<u32>,

@@ -1,12 +1,20 @@
-//! What a gateway remembers for its member's operators: the event log, the history of each
-//! address, and the member's own reports. `docs/reference/events.md` describes them.
+//! What a gateway derives from results for its member's operators, in one transactional database:
+//! the announced blocklist entries, the event log, the withdrawn bans, the history of each address,
+//! and the member's own reports. `docs/internals/gateway-store.md` describes the design.
 //!
 //! Every function blocks on the disk.
 
 mod addresses;
+mod bans;
 mod database;
 mod events;
+mod migration;
 mod own_reports;
+mod snapshot;
+mod store;
+mod tables;
+#[cfg(test)]
+mod tests;
 
 pub use addresses::{
     AddressHistory, AddressIndex, DailyReleases, PrefixReleases, ReleaseCounts, Releases,
@@ -15,25 +23,21 @@ pub use events::{
     Change, Event, EventBatch, EventCursor, EventId, EventLog, EventType, RemovalReason,
 };
 pub use own_reports::{ListValue, OwnReports};
+pub use snapshot::{SNAPSHOT_FILE, save_snapshot};
+pub use store::{EpochFindings, EpochUpdate, ListUpdate, Position, Store, Update};
 
 /// Merges `additions` into `rows`. Both are in ascending order of key, without repetition.
-fn merge_sorted<K: Ord, V>(
+fn merge_sorted<K: Ord + Copy, V: Copy>(
     rows: &mut Vec<(K, V)>,
     additions: impl IntoIterator<Item = (K, V)>,
     merge_newer: impl Fn(&mut V, V),
 ) {
-    let (old_length, mut index) = (rows.len(), 0);
-    for (key, value) in additions {
-        while index < old_length && rows[index].0 < key {
-            index += 1;
-        }
-        match rows[..old_length].get_mut(index).filter(|row| row.0 == key) {
-            Some(row) => merge_newer(&mut row.1, value),
-            None => rows.push((key, value)),
+    let mut new_rows = Vec::new();
+    for pair in sodalis_blocklist::join_sorted(&mut *rows, additions, |row| row.0, |row| row.0) {
+        match pair {
+            (Some(row), Some((_, value))) => merge_newer(&mut row.1, value),
+            (_, addition) => new_rows.extend(addition),
         }
     }
-    if rows.len() > old_length {
-        // The sort is linear for these two sorted runs.
-        rows.sort_by(|first, second| first.0.cmp(&second.0));
-    }
+    sodalis_blocklist::insert_sorted(rows, new_rows, |row| row.0);
 }

@@ -6,25 +6,26 @@ use anyhow::{Context, Result};
 use ipnet::IpNet;
 use serde::Serialize;
 use sodalis_blocklist::Blocklist;
-use sodalis_host::{Disk, ignore_not_found, write_durably};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Level, Prefix, Report};
 
 use crate::addresses::widen_to_source;
-use crate::database::compress_bytes;
+use crate::database::Database;
 use crate::merge_sorted;
+use crate::tables::{read_sequence, write_sequence};
 
-/// In the data directory: the rows in postcard, compressed with zstd.
-const FILE_NAME: &str = "own-reports-v1";
+pub(crate) const SEQUENCE_NAME: &str = "own reports";
 /// Bounds the memory at 48 MB. Beyond it, the sources that were reported longest ago are forgotten.
 const MAX_ROW_COUNT: usize = 2_000_000;
-/// The file is written as often as this average rate allows.
+/// The rows are stored as often as this average rate allows.
 const SAVED_ROWS_PER_EPOCH: usize = 10_000;
 
+/// By [`get_key`]: the first and the last epoch with a vote.
+pub(crate) type Row = (u64, [Epoch; 2]);
+
 pub struct OwnReports {
-    disk: Arc<dyn Disk>,
-    /// By [`get_key`]: the first and the last epoch with a vote.
-    rows: Vec<(u64, [Epoch; 2])>,
+    database: Arc<Database>,
+    rows: Vec<Row>,
     next_save_epoch: Epoch,
 }
 
@@ -45,18 +46,13 @@ fn get_key(Prefix { level, index }: Prefix) -> u64 {
 }
 
 impl OwnReports {
-    /// A damaged file counts as an empty one, since it affects only statistics.
-    pub fn read_file(disk: Arc<dyn Disk>) -> Self {
-        let read_rows = || match ignore_not_found(disk.read_file(FILE_NAME))? {
-            Some(bytes) => anyhow::Ok(postcard::from_bytes(&zstd::decode_all(&*bytes)?)?),
-            None => Ok(Vec::new()),
-        };
-        let rows = read_rows().inspect_err(|error| tracing::warn!("ignoring {FILE_NAME}: {error}"));
-        Self { rows: rows.unwrap_or_default(), disk, next_save_epoch: Epoch(0) }
+    pub(crate) fn read_from_database(database: Arc<Database>) -> Result<Self> {
+        let rows = database.read_snapshot(|snapshot| read_sequence(snapshot, SEQUENCE_NAME))?;
+        Ok(Self { database, rows, next_save_epoch: Epoch(0) })
     }
 
     /// Adds the votes of `epoch`, and forgets the sources last reported before
-    /// `first_retained_epoch`. An error means only that the file is out of date.
+    /// `first_retained_epoch`. An error means only that the stored rows are out of date.
     pub fn add_report(
         &mut self,
         epoch: Epoch,
@@ -83,8 +79,9 @@ impl OwnReports {
             return Ok(());
         }
         self.next_save_epoch = epoch + self.rows.len().div_ceil(SAVED_ROWS_PER_EPOCH) as u64;
-        let bytes = compress_bytes(&postcard::to_stdvec(&self.rows)?)?;
-        write_durably(&*self.disk, FILE_NAME, &[&bytes]).context("cannot save the member's reports")
+        let write_rows =
+            |transaction: &_| write_sequence(transaction, SEQUENCE_NAME, self.rows.iter());
+        self.database.commit_change(write_rows).context("cannot save the member's reports")
     }
 
     /// Returns the first epoch in which the member reported the /24 or /48 of `prefix`.

@@ -12,4 +12,4 @@ pub(super) use impact::BlocklistImpact;
 pub(super) use outputs::OutputHealth;
 pub use outputs::withdraw_entries;
 pub(super) use service::BlocklistService;
-pub(super) use versions::Readiness;
+pub(super) use versions::{BlocklistVersion, Readiness};

@@ -1,5 +1,6 @@
 //! Keeps the blocklist current as results arrive, time passes and the allowlist changes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
-    Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistEntry, BlocklistSettings,
-    FormatContext, Listings, OutputPolicy, PrefixSet, Protection, Selections, canonicalize_prefix,
+    Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistSettings, FormatContext,
+    Listings, OutputPolicy, PrefixSet, Protection, Selections, StoredEntry, canonicalize_prefix,
     find_unreachable_min_members, list_protections,
 };
 use sodalis_collector::intake::Intake;
@@ -65,6 +66,8 @@ struct State {
     listings: Listings,
     /// The entries before the start, which win the ties of the next list.
     restored_prefixes: Option<Vec<IpNet>>,
+    /// The last epoch that published each source port of a reflected flood.
+    reflection_ports: BTreeMap<u16, Epoch>,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
     /// Of `newest_published_epoch`.
@@ -186,6 +189,8 @@ impl BlocklistService {
             state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
                 state.newest_published_epoch = Some(result.epoch);
+                let ports = result.activity.reflection_ports.iter();
+                state.reflection_ports.extend(ports.map(|&port| (port, result.epoch)));
                 state.contributor_count = result.contributors.len();
                 state.listings.add_sources(result.epoch, &result.sources, window_start, &settings);
             }
@@ -200,14 +205,14 @@ impl BlocklistService {
     }
 
     /// Takes the entries before the start.
-    pub async fn restore_first_epochs(&self, entries: &[BlocklistEntry]) {
+    pub async fn restore_first_epochs(&self, entries: &[StoredEntry]) {
         let mut state = self.lock_state().await;
         self.restore_into(&mut state.listings, entries);
         state.restored_prefixes = Some(entries.iter().map(|entry| entry.prefix).collect());
     }
 
     /// Gives `listings` the `first_epoch` of those earlier `entries` that they continue.
-    pub fn restore_into(&self, listings: &mut Listings, entries: &[BlocklistEntry]) {
+    pub fn restore_into(&self, listings: &mut Listings, entries: &[StoredEntry]) {
         let consortium = self.gateway.get_consortium();
         listings.restore_first_epochs(entries, |epoch| {
             convert_to_timestamp(consortium.get_close_millis(epoch))
@@ -365,6 +370,9 @@ impl BlocklistService {
                 &settings,
                 |epoch| get_time_after(epoch, 0),
             );
+            let ports =
+                state.reflection_ports.iter().filter(|(_, epoch)| **epoch >= first_unexpired_epoch);
+            blocklist.summary.reflection_ports = ports.map(|(&port, _)| port).collect();
             blocklist.date_modifications(&previous, now);
             let epoch = state.newest_published_epoch;
             let overdue_time =

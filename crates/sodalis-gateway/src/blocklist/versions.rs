@@ -39,7 +39,7 @@ impl BlocklistVersions {
         self.wait_for_readiness(Readiness::Confirmed).await
     }
 
-    async fn wait_for_readiness(&mut self, readiness: Readiness) -> BlocklistVersion {
+    pub async fn wait_for_readiness(&mut self, readiness: Readiness) -> BlocklistVersion {
         while self.0.changed().await.is_ok() {
             if let Some(version) = self.0.borrow_and_update().clone()
                 && version.readiness >= readiness

@@ -2,15 +2,17 @@
 //! history and statistics. It all runs at a low priority, and off the compute threads.
 
 mod events;
-mod history;
+mod lost_events;
 mod own_sources;
+mod past_lists;
 mod timeline;
+mod updates;
+mod value;
 mod webhook;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::future::pending;
-use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,16 +21,18 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use sodalis_collector::intake::Intake;
+use sodalis_history::Store;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{Entry, EpochResult, Status};
+use sodalis_protocol::ledger::{Entry, EpochResult};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::events::{EventFeed, EventHeader};
-use self::history::History;
 pub(crate) use self::own_sources::OwnSource;
 use self::own_sources::OwnSources;
 pub(crate) use self::timeline::EpochStatistics;
 use self::timeline::Timeline;
+use self::value::ValueMeter;
 pub use self::webhook::WebhookSettings;
 pub(crate) use self::webhook::{Webhook, WebhookHealth};
 use crate::blocklist::{BlocklistService, Readiness};
@@ -51,15 +55,31 @@ pub struct Frontend {
     pub(crate) gateway: Arc<Gateway>,
     pub(crate) intake: Intake,
     pub(crate) blocklist: BlocklistService,
+    pub(crate) store: Arc<Store>,
+    store_path: PathBuf,
     pub(crate) events: EventFeed,
     next_event_epoch: Mutex<Option<Epoch>>,
-    pub(crate) history: History,
+    /// Whether the address history has reached the newest epoch of this process's first blocklist.
+    pub(crate) is_history_loaded: watch::Sender<bool>,
+    pub(crate) value_meter: ValueMeter,
     pub(crate) timeline: Timeline,
     pub(crate) own_sources: OwnSources,
     pub(crate) webhooks: Vec<Webhook>,
     /// The error of each operation that is being retried.
     pub(crate) storage_errors: Mutex<BTreeMap<&'static str, String>>,
     storage_error_count: Counter,
+}
+
+/// Ends the report that `consumer` waits for a result when it is dropped.
+struct AwaitedResult<'a> {
+    gateway: &'a Gateway,
+    consumer: &'static str,
+}
+
+impl Drop for AwaitedResult<'_> {
+    fn drop(&mut self) {
+        self.gateway.result_health.lock().awaited_epochs.remove(self.consumer);
+    }
 }
 
 impl Frontend {
@@ -71,11 +91,16 @@ impl Frontend {
     ) -> anyhow::Result<Arc<Self>> {
         let blocklist =
             BlocklistService::open_for_gateway(gateway.clone(), intake.clone(), config, registry);
+        let timing = gateway.get_consortium().get_latest().timing;
+        let store = Arc::new(Store::new(gateway.host.get_disk(), timing, gateway.retention));
         Ok(Arc::new(Self {
             blocklist: blocklist.await?,
-            events: EventFeed::new(gateway.host.clone(), &config.data_directory),
+            events: EventFeed::new(gateway.host.clone(), store.clone()),
+            store,
+            store_path: config.data_directory.join(Store::FILE_NAME),
             next_event_epoch: Mutex::default(),
-            history: History::new(&gateway, registry),
+            is_history_loaded: watch::Sender::new(false),
+            value_meter: ValueMeter::new(registry),
             timeline: Timeline::new(registry),
             own_sources: OwnSources::new(&config.address_space, registry),
             webhooks: Webhook::create_all(&config.webhooks, registry)?,
@@ -103,8 +128,7 @@ impl Frontend {
                 never = self.blocklist.store_allowlist_times() => never,
                 never = self.blocklist.measure_impact() => never,
                 never = self.blocklist.update_outputs() => never,
-                never = self.record_events() => never,
-                never = self.index_results() => never,
+                never = self.update_store() => never,
                 never = self.measure_value() => never,
                 Some(never) = async { join_all(webhooks).await.pop() } => never,
             }
@@ -240,6 +264,8 @@ impl Frontend {
         cancellation: impl Future<Output = ()>,
     ) -> Option<Arc<EpochResult>> {
         let health = &self.gateway.result_health;
+        // The caller may drop this future.
+        let _registration = AwaitedResult { gateway: &self.gateway, consumer };
         let load_repeatedly = async {
             loop {
                 match load().await {
@@ -254,39 +280,10 @@ impl Frontend {
                 }
             }
         };
-        let result = tokio::select! {
+        tokio::select! {
             biased;
             result = load_repeatedly => result,
             () = cancellation => None,
-        };
-        health.lock().awaited_epochs.remove(consumer);
-        result
-    }
-
-    /// Waits for the next published result. Also returns the epochs before it that were skipped
-    /// because they are no longer available.
-    async fn wait_for_published(
-        &self,
-        cursor: &mut EntryCursor,
-        consumer: &'static str,
-    ) -> (Arc<EpochResult>, Option<Range<Epoch>>) {
-        let mut skipped: Option<Range<Epoch>> = None;
-        let mut skip_epochs = |epochs: Range<Epoch>| {
-            if !epochs.is_empty() {
-                skipped.get_or_insert(epochs.clone()).end = epochs.end;
-            }
-        };
-        loop {
-            let expected_epoch = cursor.get_next_epoch();
-            let entry = cursor.wait_for_next().await;
-            skip_epochs(expected_epoch..entry.epoch);
-            if entry.outcome.get_status() == Status::Published {
-                let load = || self.gateway.load_result(&entry);
-                match self.wait_for_result(consumer, load, pending()).await {
-                    Some(result) => return (result, skipped),
-                    None => skip_epochs(entry.epoch..entry.epoch + 1),
-                }
-            }
         }
     }
 

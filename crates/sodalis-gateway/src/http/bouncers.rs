@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
@@ -13,25 +12,16 @@ use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use sodalis_blocklist::{Blocklist, BouncerKind, DecisionFilter, DecisionLog, Delivery, Poll};
-use sodalis_host::{Disk, ignore_not_found, write_durably};
-use sodalis_protocol::Digest;
-use sodalis_protocol::rpc::{decode_value, encode_value};
-use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::Instant;
 
 use super::Api;
 use super::blocklist::OMITTED_HEADER;
 use super::budget::Charged;
 use super::error::{ApiError, ApiResult};
 use super::response_cache::ResponseCache;
-use crate::Gateway;
+use crate::Frontend;
 
-/// In the data directory.
-const DECISION_FILE: &str = "decisions-v1";
-/// Starts format 2, and precedes the log's hash and the log. Format 1 is only the log.
-const FORMAT_LINE: &str = "sodalis decisions 2\n";
-/// A response waits this long for the disk.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Beyond this many bouncers or connections, the half that polled longest ago is forgotten.
 const MAX_CURSOR_COUNT: usize = 1 << 15;
 const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
@@ -40,8 +30,11 @@ type Parameters = Query<Vec<(String, String)>>;
 
 #[derive(Default)]
 pub struct Bouncers {
-    /// `None` until the first poll.
-    log: Option<DecisionLog>,
+    /// Empty until the first poll, so that a gateway without bouncers does no work for them.
+    log: DecisionLog,
+    /// Whether the store had the current list when `log` was last compared with its sent bans.
+    was_store_current: Option<bool>,
+    failed_read_time: Option<Instant>,
     /// The list that `log` has recorded last.
     recorded_list: Weak<Blocklist>,
     responses: ResponseCache<Poll, Arc<Charged<Bytes>>>,
@@ -50,7 +43,6 @@ pub struct Bouncers {
     /// By a hash of the same, its port, and the client that a proxy names.
     connection_cursors: Cursors,
     hasher: RandomState,
-    write_lock: Arc<Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -99,21 +91,33 @@ impl Bouncers {
         }
     }
 
-    /// Returns the encoded log if it has changed.
-    fn record_list(
-        &mut self,
-        gateway: &Gateway,
-        blocklist: &Arc<Blocklist>,
-        is_startup: bool,
-    ) -> Option<Vec<u8>> {
-        if self.recorded_list.ptr_eq(&Arc::downgrade(blocklist)) {
-            return None;
+    fn record_list(&mut self, frontend: &Frontend, blocklist: &Arc<Blocklist>) {
+        if !self.recorded_list.ptr_eq(&Arc::downgrade(blocklist)) {
+            self.log.record_changes(blocklist, frontend.gateway.get_time());
+            (self.recorded_list, self.responses) = (Arc::downgrade(blocklist), Default::default());
         }
-        let may_lack_bans = self.log.is_none() && !is_startup;
-        let log = self.log.get_or_insert_with(|| read_log(&*gateway.host.get_disk()));
-        log.record_changes(blocklist, may_lack_bans, gateway.get_time());
-        (self.recorded_list, self.responses) = (Arc::downgrade(blocklist), Default::default());
-        Some(encode_log(log))
+    }
+
+    /// Withdraws the bans of earlier processes. That is repeated once the store has the current
+    /// list, because an old disk learns of some of those bans only from the epochs that it has missed.
+    fn correct_sent_bans(&mut self, frontend: &Frontend) {
+        let (is_store_current, now) = (frontend.events.is_current(), frontend.gateway.get_time());
+        if self.was_store_current >= Some(is_store_current)
+            || self.failed_read_time.is_some_and(|time| time.elapsed() < READ_RETRY_DELAY)
+        {
+            return;
+        }
+        match frontend.store.list_sent_bans(!is_store_current, now) {
+            Ok(sent_bans) => {
+                self.log.correct_sent_bans(sent_bans, now);
+                (self.was_store_current, self.responses) =
+                    (Some(is_store_current), Default::default());
+            }
+            Err(error) => {
+                tracing::error!("bouncers may keep the bans of an earlier process: {error:#}");
+                self.failed_read_time = Some(Instant::now());
+            }
+        }
     }
 
     /// Moves the bouncer's cursors only if there is a response.
@@ -133,8 +137,7 @@ impl Bouncers {
         };
         let kind = BouncerKind::from_user_agent(user_agent.unwrap_or_default());
         let second = api.frontend.gateway.get_time().as_second();
-        let (poll, log) =
-            (Poll { filter, kind, delivery, second }, self.log.get_or_insert_default());
+        let (poll, log) = (Poll { filter, kind, delivery, second }, &self.log);
         self.responses.retain_keys(|poll| poll.second == second);
         let body = match self.responses.find_response(&poll) {
             Some(body) => body,
@@ -199,82 +202,10 @@ pub async fn stream_decisions(
     let omitted_count = [(OMITTED_HEADER, blocklist.summary.omitted_count)];
     let is_startup = parameters.iter().any(|(name, value)| name == "startup" && value == "true");
     let answer_poll = move || {
-        let encoded_log = bouncers.record_list(&api.frontend.gateway, &blocklist, is_startup);
-        let body =
-            bouncers.answer_poll(&api, StreamRequest { client, headers, filter, is_startup });
-        (body, encoded_log, bouncers)
+        bouncers.record_list(&api.frontend, &blocklist);
+        bouncers.correct_sent_bans(&api.frontend);
+        bouncers.answer_poll(&api, StreamRequest { client, headers, filter, is_startup })
     };
-    let (body, encoded_log, bouncers) = gateway.host.run_blocking(answer_poll).await;
-    if let Some(bytes) = encoded_log {
-        let write = write_log(&gateway, &bouncers, bytes);
-        let result = timeout(WRITE_TIMEOUT, write).await.unwrap_or_else(|error| Err(error.into()));
-        if let Err(error) = result {
-            tracing::error!(%error, "after a restart, bouncers may keep bans until they expire");
-        }
-    }
-    Ok((content_type, omitted_count, body?.into_body()).into_response())
-}
-
-async fn write_log(gateway: &Gateway, bouncers: &Bouncers, bytes: Vec<u8>) -> io::Result<()> {
-    let (disk, guard) = (gateway.host.get_disk(), bouncers.write_lock.clone().lock_owned().await);
-    let write = move || {
-        let _guard = guard;
-        write_durably(&*disk, DECISION_FILE, &[&bytes])
-    };
-    gateway.host.run_blocking(write).await
-}
-
-fn encode_log(log: &DecisionLog) -> Vec<u8> {
-    let bytes = encode_value(log);
-    [FORMAT_LINE.as_bytes(), &Digest::hash_bytes(FORMAT_LINE, &bytes).0, &bytes].concat()
-}
-
-fn decode_log(file: &[u8]) -> anyhow::Result<DecisionLog> {
-    let Some(rest) = file.strip_prefix(FORMAT_LINE.as_bytes()) else {
-        return Ok(decode_value(file)?);
-    };
-    match rest.split_first_chunk() {
-        Some((hash, bytes)) if *hash == Digest::hash_bytes(FORMAT_LINE, bytes).0 => {
-            Ok(decode_value(bytes)?)
-        }
-        _ => anyhow::bail!("the hash does not match the contents"),
-    }
-}
-
-fn read_log(disk: &dyn Disk) -> DecisionLog {
-    let read_file = || match ignore_not_found(disk.read_file(DECISION_FILE))? {
-        Some(bytes) => decode_log(&bytes),
-        None => Ok(DecisionLog::default()),
-    };
-    read_file().unwrap_or_else(|error| {
-        tracing::error!(%error, "ignoring {DECISION_FILE}; bouncers may keep bans until they expire");
-        DecisionLog::default()
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns a file of format 1 with one ban: its prefix, change, three times and flood flag.
-    fn encode_first_format() -> Vec<u8> {
-        let (prefix, time): (ipnet::IpNet, i64) = ("45.1.2.3/32".parse().unwrap(), 1_800_000_000);
-        encode_value(&vec![(prefix, (0_u8, time, false, time + 600, time + 600))])
-    }
-
-    #[test]
-    fn log_of_format_1_is_read_and_rewritten_unchanged() {
-        let log = decode_log(&encode_first_format()).unwrap();
-        assert_eq!(encode_value(&decode_log(&encode_log(&log)).unwrap()), encode_first_format());
-    }
-
-    #[test]
-    fn log_with_any_inverted_bit_is_refused() {
-        let file = encode_log(&decode_log(&encode_first_format()).unwrap());
-        for bit_index in 0..8 * file.len() {
-            let mut damaged = file.clone();
-            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert!(decode_log(&damaged).is_err(), "bit_index={bit_index}");
-        }
-    }
+    let body = gateway.host.run_blocking(answer_poll).await?;
+    Ok((content_type, omitted_count, body.into_body()).into_response())
 }

@@ -98,7 +98,7 @@ pub async fn get_history(
     Path(text): Path<String>,
 ) -> ApiResult<Json<AddressHistory>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
-    let mut is_loaded = api.frontend.history.is_loaded.subscribe();
+    let mut is_loaded = api.frontend.is_history_loaded.subscribe();
     if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_ok() {
         let _guard = api.lookup_lock.lock().await;
         let history = read_history(&api.frontend, prefix).await?;
@@ -143,8 +143,8 @@ pub async fn explain_prefix(
 
 async fn read_history(frontend: &Frontend, prefix: IpNet) -> ApiResult<AddressHistory> {
     AddressHistory::check_prefix(prefix).map_err(ApiError::from_invalid_request)?;
-    let index = frontend.history.addresses.clone();
-    let history = frontend.gateway.host.run_blocking(move || index.read_history(prefix));
+    let store = frontend.store.clone();
+    let history = frontend.gateway.host.run_blocking(move || store.addresses.read_history(prefix));
     history.await.map_err(ApiError::from_unavailability)
 }
 

@@ -17,6 +17,7 @@ mod explain;
 mod preconditions;
 mod response_cache;
 mod search;
+mod snapshot;
 mod sources;
 mod status;
 mod streaming;
@@ -31,7 +32,7 @@ use axum::middleware::{
     from_fn, from_fn_with_state, map_request, map_response, map_response_with_state,
 };
 use axum::response::Response;
-use axum::routing::{MethodRouter, delete, get};
+use axum::routing::{MethodRouter, delete, get, post};
 use sodalis_net::http::accept_connections;
 use tokio::net::TcpListener;
 
@@ -40,8 +41,8 @@ pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
 use crate::{Frontend, Gateway};
 
-/// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
-/// for the allowlist, and one for the bouncers.
+/// Bounds the share of a busy core that clients can take. Two may wait for long: one for the
+/// allowlist's disk, and one for the client of a snapshot.
 const MAX_BLOCKING_THREAD_COUNT: usize = 3;
 
 /// The state of the handlers.
@@ -54,6 +55,8 @@ struct Api {
     bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
     /// Admits one address lookup at a time, because each may read many results.
     lookup_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Admits one snapshot at a time, because each occupies a blocking thread.
+    snapshot_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl FromRef<Api> for Arc<Frontend> {
@@ -82,6 +85,7 @@ pub async fn serve_api(
         renderings: Default::default(),
         bouncers: Default::default(),
         lookup_lock: Default::default(),
+        snapshot_lock: Default::default(),
     };
     let forbid_caching =
         async |response: Response| ([(header::CACHE_CONTROL, "no-store")], response);
@@ -116,6 +120,7 @@ pub async fn serve_api(
             without_parameters(delete(blocklist::remove_from_allowlist)),
         )
         .route("/v1/collectors/{name}", without_parameters(delete(collectors::remove_collector)))
+        .route("/v1/snapshot", without_parameters(post(snapshot::create_snapshot)))
         .route("/v1/explain/{*prefix}", get(explain::explain_prefix))
         .route("/v1/history/{*prefix}", without_parameters(get(explain::get_history)))
         .layer(map_response_with_state(api.budget.clone(), budget::charge_response))

@@ -71,7 +71,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         blocklist: frontend.blocklist.get_blocklist().map(|list| list.summary.clone()),
         blocklist_impact: frontend.blocklist.compute_impact(),
         blocklist_outputs: frontend.blocklist.list_output_health(),
-        blocklist_value: *frontend.history.value.lock(),
+        blocklist_value: *frontend.value_meter.value.lock(),
         blocklist_warning: (frontend.blocklist.settings.check_member_bands(configuration))
             .unwrap_or_else(|error| Some(error.to_string())),
         webhooks: frontend.webhooks.iter().map(|webhook| webhook.get_health()).collect(),

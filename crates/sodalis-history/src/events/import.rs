@@ -1,54 +1,62 @@
-//! Restores the events that `sodalis backup` has saved.
+//! Restores the events of a backup that has no snapshot.
 
 use anyhow::Result;
 use jiff::Timestamp;
 use sodalis_host::ignore_not_found;
 
-use super::log::{COMPACTED_TIME_KEY, RESTORED_ID_KEY, write_update};
-use super::{Event, EventLog};
-use crate::database::write_metadata;
+use super::sources::ReplayedChanges;
+use super::tracker::OngoingFlood;
+use super::{Change, Event, EventLog, Tracker};
+use crate::database::Database;
 
-/// Bounds the memory of the decoded events.
-const CHUNK_LENGTH: usize = 1 << 16;
-
-impl EventLog {
-    /// In a backup, and so in a data directory that was restored from one.
-    pub const BACKUP_FILE_NAME: &str = "events.jsonl";
-
-    /// Fills a log that has never had an event from [`Self::BACKUP_FILE_NAME`], if that exists.
-    /// Later events, and those of damaged lines, count as lost. It has no effect if it fails.
-    pub fn import_backup(&self, now: Timestamp) -> Result<()> {
-        self.use_tracker(|tracker| {
-            if tracker.progress.last_id > 0 {
-                return Ok(());
-            }
-            let Some(bytes) = ignore_not_found(self.disk.read_file(Self::BACKUP_FILE_NAME))? else {
-                return Ok(());
-            };
-            self.database.commit_change(|transaction| {
-                let mut gap_millis = 0;
-                for (index, line) in bytes.split_inclusive(|byte| *byte == b'\n').enumerate() {
-                    match serde_json::from_slice::<Event>(line) {
-                        Ok(event) => {
-                            if event.id.saturating_sub(tracker.progress.last_id) != 1 {
-                                gap_millis = event.time.as_millisecond().max(gap_millis);
-                            }
-                            tracker.import_event(event);
-                        }
-                        Err(error) => {
-                            let (number, name) = (index + 1, Self::BACKUP_FILE_NAME);
-                            tracing::warn!(%error, "line {number} of {name} is damaged");
-                        }
-                    }
-                    if tracker.update.events.len() == CHUNK_LENGTH {
-                        write_update(transaction, tracker)?;
-                    }
+impl Tracker {
+    /// The file does not say whether events are missing, so all that it lacks count as lost: those
+    /// before its first line, after its last, and of damaged lines.
+    pub fn import_backup(&mut self, database: &Database, now: Timestamp) -> Result<()> {
+        let name = EventLog::BACKUP_FILE_NAME;
+        if self.progress.last_id > 0 {
+            return Ok(());
+        }
+        let Some(bytes) = ignore_not_found(database.disk.read_file(name))? else { return Ok(()) };
+        let mut changes = ReplayedChanges::new();
+        for (line, number) in bytes.split_inclusive(|byte| *byte == b'\n').zip(1_u64..) {
+            match serde_json::from_slice::<Event>(line) {
+                Ok(event) if event.id > self.progress.last_id => {
+                    self.replay_source_event(&event, &mut changes);
+                    self.import_event(&event);
                 }
-                tracker.mark_loss(now);
-                write_update(transaction, tracker)?;
-                write_metadata(transaction, COMPACTED_TIME_KEY, &gap_millis)?;
-                write_metadata(transaction, RESTORED_ID_KEY, &tracker.progress.last_id)
-            })
-        })
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "line {number} of {name} is damaged"),
+            }
+        }
+        self.apply_replayed_changes(changes);
+        (self.unstored.has_changed_entries, self.unstored.has_changed_own_sources) = (true, true);
+        self.mark_loss(now);
+        database.commit_change(|transaction| self.write_changes(transaction, Timestamp::MIN))
+    }
+
+    fn import_event(&mut self, event: &Event) {
+        let (progress, &Event { id, time, epoch, .. }) = (&mut self.progress, event);
+        if progress.last_id == 0 {
+            progress.losses.push(Timestamp::UNIX_EPOCH..time);
+        }
+        if id != progress.last_id + 1 {
+            progress.deleted_millis = progress.deleted_millis.max(time.as_millisecond());
+        }
+        progress.next_epoch = progress.next_epoch.max(Some(epoch + 1));
+        (progress.next_listed_epoch, progress.imported_id) = (progress.next_epoch, id);
+        match event.change {
+            Change::FloodStarted { vector, .. } => {
+                progress.floods.insert(vector, OngoingFlood { id, absent_epoch_count: 0 });
+            }
+            Change::FloodEnded { vector } => {
+                progress.floods.remove(&vector);
+            }
+            Change::OwnSourceListed { prefix, .. } => {
+                self.own_sources.insert(prefix, epoch);
+            }
+            _ => {}
+        }
+        self.append_event(event);
     }
 }

@@ -1,11 +1,13 @@
 //! The changes that a member's operators act on, in a durable log.
 
+mod compaction;
 mod cursor;
 mod import;
 mod log;
-#[cfg(test)]
-mod tests;
+mod sources;
+mod storage;
 mod tracker;
+mod version2;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
@@ -16,8 +18,10 @@ use sodalis_sketch::Vector;
 
 pub use self::cursor::{EventBatch, EventCursor};
 pub use self::log::EventLog;
+pub(crate) use self::tracker::Tracker;
+pub(crate) use self::version2::convert_format_2;
 
-/// Consecutive except after lost events, and below 2^53. 0 precedes every event.
+/// Increasing, consecutive within one run of the gateway, and below 2^53. 0 precedes every event.
 pub type EventId = u64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

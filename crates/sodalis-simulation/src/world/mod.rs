@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use capacity::Capacity;
-pub use disk::FileSystem;
+pub use disk::{FileSystem, SimulatedDisk};
 pub use machine::{Conditions, Machine, Process};
 pub use network::Exchange;
 pub(crate) use network::FRAME_METHOD;

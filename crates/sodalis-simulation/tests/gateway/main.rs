@@ -6,4 +6,5 @@ mod health;
 mod late_sketches;
 mod outbox;
 mod receipts;
+mod store;
 mod timing;

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use serde::Deserialize;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
+use sodalis_history::{SNAPSHOT_FILE, save_snapshot};
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
 use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::Peer;
@@ -76,6 +77,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         outcomes.push(("allowlist", backup.save_allowlist()));
         outcomes.push(("receipts", backup.save_receipts()));
         outcomes.push(("events", backup.save_events()));
+        outcomes.push(("snapshot", backup.save_store()));
     }
     outcomes.push(("results", backup.save_results().await));
     let errors = Vec::from_iter(outcomes.into_iter().filter_map(|(part, outcome)| {
@@ -144,6 +146,21 @@ impl Backup {
             }
             Err(error) if self.is_gateway_absent(&error) => {
                 println!("no events are copied: {error:#}");
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn save_store(&self) -> anyhow::Result<()> {
+        let config = GatewayConfig::read_file(&self.config_path)?;
+        match send_request(&config, Method::POST, "/v1/snapshot", None::<&()>) {
+            Ok(snapshot) => {
+                save_snapshot(snapshot.into_reader(), &*self.host.get_disk())?;
+                println!("{} has the database in {SNAPSHOT_FILE}", self.output_directory.display());
+            }
+            Err(error) if self.is_gateway_absent(&error) => {
+                println!("the database is not copied: {error:#}");
             }
             Err(error) => return Err(error),
         }

@@ -47,7 +47,7 @@ impl Consumer {
         wait_until("the events lead to the blocklist", || {
             for event in fetch_events(gateway, &format!("after={}", self.last_id)) {
                 let (id, prefix) = (event["id"].as_u64().unwrap(), event["prefix"].to_string());
-                assert!(self.last_id == 0 || id == self.last_id + 1, "{event}");
+                assert!(id > self.last_id, "{event}");
                 self.last_id = id;
                 let previous = match event["type"] == "source_expired" {
                     true => self.actions.remove(&prefix),

@@ -67,8 +67,7 @@ fn output_whose_disk_hangs_is_reported_and_stops_no_other() {
 #[test]
 fn list_and_bans_follow_the_results_while_their_writes_hang() {
     let gateway = TestGateway::start_gateway("blocklist.enforce = true");
-    let fifos =
-        ["data/allowlist-v1.json.tmp", "data/decisions-v1.tmp"].map(|name| gateway.get_path(name));
+    let fifos = ["data/allowlist-v1.json.tmp"].map(|name| gateway.get_path(name));
     fifos.iter().for_each(|fifo| nix::unistd::mkfifo(fifo, Mode::S_IRWXU).unwrap());
     std::thread::scope(|scope| {
         scope.spawn(|| gateway.run_command("allowlist add 11.9.9.9 --reason customer"));

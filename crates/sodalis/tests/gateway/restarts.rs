@@ -12,7 +12,6 @@ use sodalis_sketch::Findings;
 
 use crate::events::{fetch_events, wait_for_events};
 use crate::outputs::wait_for_file;
-use crate::requirements::require_or_skip;
 use crate::support::*;
 
 const EVENT_FILE: &str = "events-v1.redb";
@@ -285,23 +284,18 @@ fn check_ids_after_idle_process(restore_file: fn(&Path, Vec<u8>)) {
     );
     let new = wait_for_events(&gateway, &[LISTINGS[0], LISTINGS[1], "source_expired 11.0.1.1/32"]);
     assert_ne!(lost[2]["id"], new[2]["id"], "one id names two events");
+    assert_eq!(gateway.fetch_response(&format!("/v1/events?after={}", lost[2]["id"])).0, 410);
 }
 
 #[test]
 fn copy_of_an_old_event_log_reuses_no_id_of_an_idle_process() {
-    let creation_time = tempfile::tempfile().unwrap().metadata().unwrap().created();
-    if require_or_skip(creation_time.ok(), "a file system with creation times").is_some() {
-        check_ids_after_idle_process(|path, contents| {
-            fs::remove_file(path).unwrap();
-            fs::write(path, contents).unwrap();
-        });
-    }
+    check_ids_after_idle_process(|path, contents| {
+        fs::remove_file(path).unwrap();
+        fs::write(path, contents).unwrap();
+    });
 }
 
-/// Known issue: the disk and the ledger are the same as after a plain stop, after which ids must be
-/// consecutive.
 #[test]
-#[should_panic(expected = "one id names two events")]
 fn rolled_back_event_log_reuses_no_id_of_an_idle_process() {
     check_ids_after_idle_process(|path, contents| fs::write(path, contents).unwrap());
 }
@@ -378,7 +372,7 @@ fn history_that_is_damaged_while_in_use_is_rebuilt() {
         gateway.publish_sources(vec![create_scanner("13.0.0.1")]);
         gateway.fetch_response("/v1/history/13.0.0.1").1.find("last_epoch")
     });
-    let gateway = damage_open_database(gateway, "history-v1.redb");
+    let gateway = damage_open_database(gateway, EVENT_FILE);
     let expected = format!("\"first_epoch\":{epoch}");
-    wait_for_rebuild(&gateway, "history-v1.redb", "/v1/history/11.0.0.1", &expected);
+    wait_for_rebuild(&gateway, EVENT_FILE, "/v1/history/11.0.0.1", &expected);
 }

@@ -39,6 +39,9 @@ pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 pub const TOKEN: &str = "token-for-tests-0123456789";
 pub const SAMPLING_INTERVAL: u16 = 10_000;
 
+/// The consortium time that a restart takes.
+const RESTART_MILLIS: u64 = 10;
+
 const BASE_CONFIG: &str = r#"
 member = "m01"
 consortium = "consortium.toml"
@@ -127,7 +130,7 @@ impl TestGateway {
         Self::start_in(Arc::new(TempDir::new().unwrap()), settings)
     }
 
-    /// Starts again on the same files and port, at the start of the first epoch without an entry.
+    /// Starts again on the same files and port, in the first epoch without an entry or later.
     pub fn restart_gateway(self, settings: &str) -> Self {
         self.restart_after_change(settings, Groups::InStep, |_| {})
     }
@@ -148,9 +151,14 @@ impl TestGateway {
                 .then_some(())
         });
         let (directory, listener) = (self.directory.clone(), self.listener.try_clone().unwrap());
+        let stop_millis = self
+            .gateway
+            .get_clock()
+            .is_synchronized()
+            .then(|| self.gateway.get_clock().get_unix_millis());
         drop(self);
         change(&directory.path().join("data"));
-        Self::start_on_listener(directory, listener, settings, groups)
+        Self::start_on_listener(directory, listener, settings, groups, stop_millis)
     }
 
     pub fn start_in(directory: Arc<TempDir>, settings: &str) -> Self {
@@ -159,6 +167,7 @@ impl TestGateway {
             std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
             settings,
             Groups::InStep,
+            None,
         )
     }
 
@@ -167,6 +176,7 @@ impl TestGateway {
         listener: std::net::TcpListener,
         settings: &str,
         groups: Groups,
+        stop_millis: Option<u64>,
     ) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
@@ -184,8 +194,13 @@ impl TestGateway {
         let (config, keys) =
             (GatewayConfig::read_file(&config_path).unwrap(), TestConsortium::new(5));
         let consortium = watch::Sender::new(keys.consortium.clone());
-        let start =
-            start_tasks(&config, consortium.subscribe(), groups, listener.try_clone().unwrap());
+        let start = start_tasks(
+            &config,
+            consortium.subscribe(),
+            groups,
+            stop_millis,
+            listener.try_clone().unwrap(),
+        );
         let (gateway, frontend, intake, collector) = runtime.block_on(start);
         if groups == Groups::InStep {
             wait_until("the event log is open", || frontend.get_next_event_epoch());
@@ -402,6 +417,7 @@ async fn start_tasks(
     config: &GatewayConfig,
     consortium: watch::Receiver<Arc<Consortium>>,
     groups: Groups,
+    stop_millis: Option<u64>,
     listener: std::net::TcpListener,
 ) -> (Arc<Gateway>, Arc<Frontend>, Intake, Collector) {
     let (host, party) = (
@@ -430,7 +446,11 @@ async fn start_tasks(
             (is_answered && is_caught_up && gateway.get_clock().is_synchronized()).then_some(())
         });
         let next_epoch = gateway.get_ledger().get_head().next_epoch;
-        set_clock(&gateway, consortium.borrow().get_start_millis(next_epoch) + 1000);
+        let start_millis = consortium.borrow().get_start_millis(next_epoch) + 1000;
+        set_clock(
+            &gateway,
+            start_millis.max(stop_millis.map_or(0, |millis| millis + RESTART_MILLIS)),
+        );
     }
     let parameters = IntakeParameters {
         host: host.clone(),

@@ -15,23 +15,28 @@ const BOUNCER_BATCH_LENGTH: usize = 200;
 const MAX_SHORT_LIST_LENGTH: usize = 20 * BOUNCER_BATCH_LENGTH;
 /// A bouncer without timeouts needs the deletion of an expired ban too. These limits bound how long
 /// such a bouncer may be absent.
-const DELETION_RETENTION_SECONDS: i64 = 3600;
-const MAX_LAPSED_BAN_COUNT: usize = 1 << 16;
+pub const DELETION_RETENTION_SECONDS: i64 = 3600;
+pub const MAX_LAPSED_BAN_COUNT: usize = 1 << 16;
 /// The custom bouncer ignores a second deletion of a value within 10 s, by default.
 const DUPLICATE_FILTER_SECONDS: i64 = 15;
 
-/// The latest change of each ban that a bouncer may hold. It must survive a restart, after which
-/// the list may lack bans that were sent before.
-#[derive(Default, Serialize, Deserialize)]
+/// A ban that an earlier process may have sent to a bouncer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SentBan {
+    pub prefix: IpNet,
+    pub expiry_second: i64,
+}
+
+/// The latest change of each ban that a bouncer may hold.
+#[derive(Default)]
 pub struct DecisionLog {
     /// In ascending order of prefix.
     pub(super) bans: Vec<Ban>,
     /// The number of recorded lists.
-    #[serde(skip)]
     sequence: u32,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(super) struct Ban {
     pub prefix: IpNet,
     pub change: Change,
@@ -42,14 +47,12 @@ pub(super) struct Ban {
     /// The entry's current expiry, which is the latest that a bouncer holds.
     pub expires: i64,
     /// The log's `sequence` at `change`.
-    #[serde(skip)]
     pub sequence: u32,
     /// Whether the deletion followed a replacement within [`DUPLICATE_FILTER_SECONDS`].
-    #[serde(skip)]
     needs_second_deletion: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Change {
     Added,
     /// A bouncer may hold an earlier version.
@@ -105,9 +108,8 @@ impl DecisionLog {
         self.sequence
     }
 
-    /// Records how `current` differs from the previous list. With `may_lack_bans`, a bouncer may
-    /// hold bans from a later state of the log, which is lost.
-    pub fn record_changes(&mut self, current: &Blocklist, may_lack_bans: bool, now: Timestamp) {
+    /// Records how `current` differs from the previous list.
+    pub fn record_changes(&mut self, current: &Blocklist, now: Timestamp) {
         self.sequence += 1;
         let (sequence, now, mut additions) = (self.sequence, now.as_second(), Vec::new());
         let is_long_list = current.entries.len() > MAX_SHORT_LIST_LENGTH;
@@ -123,15 +125,14 @@ impl DecisionLog {
         };
         let entries = current.entries.iter().filter(|entry| current.is_ban(entry));
         for pair in join_sorted(&mut self.bans, entries, |ban| ban.prefix, |entry| entry.prefix) {
+            // An earlier process may have sent the ban before its last extension.
             let may_be_held =
-                may_lack_bans && pair.1.is_some_and(|it| it.first_epoch < it.last_epoch);
+                sequence == 1 && pair.1.is_some_and(|it| it.first_epoch < it.last_epoch);
             match pair {
                 (Some(ban), Some(entry)) if ban.is_outdated(entry, is_long_list, now) => {
-                    let has_lapsed = ban.has_lapsed(now) && !may_be_held;
-                    *ban = create_ban(
-                        entry,
-                        if has_lapsed { Change::AddedAgain } else { Change::Replaced },
-                    );
+                    let change =
+                        if ban.has_lapsed(now) { Change::AddedAgain } else { Change::Replaced };
+                    *ban = create_ban(entry, change);
                 }
                 (Some(ban), Some(entry)) => ban.expires = entry.expires.as_second(),
                 (Some(ban), None) => ban.record_absence(sequence, now),
@@ -142,6 +143,39 @@ impl DecisionLog {
             }
         }
         self.remove_old_deletions(now);
+        insert_sorted(&mut self.bans, additions, |ban| ban.prefix);
+    }
+
+    /// Deletes or replaces those of `sent_bans` that the recorded list does not have.
+    pub fn correct_sent_bans(&mut self, mut sent_bans: Vec<SentBan>, now: Timestamp) {
+        self.sequence += 1;
+        let (sequence, now, mut additions) = (self.sequence, now.as_second(), Vec::new());
+        sent_bans.sort_unstable_by_key(|sent| (sent.prefix, -sent.expiry_second));
+        let groups = sent_bans.chunk_by(|first, second| first.prefix == second.prefix);
+        for pair in join_sorted(&mut self.bans, groups, |ban| ban.prefix, |group| group[0].prefix) {
+            match pair {
+                (Some(ban), Some(group)) if ban.change == Change::Added => {
+                    if let Some(sent) = group.iter().find(|sent| sent.expiry_second != ban.expires)
+                    {
+                        let has_lapsed = now - sent.expiry_second > REPEAT_SECONDS;
+                        ban.change = if has_lapsed { Change::AddedAgain } else { Change::Replaced };
+                        (ban.changed, ban.sequence) = (now, sequence);
+                    }
+                }
+                (None, Some(&[SentBan { prefix, expiry_second }, ..])) => additions.push(Ban {
+                    prefix,
+                    change: Change::Deleted,
+                    // A ban that expired long ago has lapsed, and is still retained.
+                    changed: expiry_second.clamp(now - 2 * REPEAT_SECONDS, now),
+                    is_flood: false,
+                    announced_expiry: expiry_second,
+                    expires: expiry_second,
+                    sequence,
+                    needs_second_deletion: false,
+                }),
+                _ => {}
+            }
+        }
         insert_sorted(&mut self.bans, additions, |ban| ban.prefix);
     }
 

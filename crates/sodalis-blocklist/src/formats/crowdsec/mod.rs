@@ -11,7 +11,7 @@ use sodalis_protocol::Digest;
 use sodalis_sketch::Kind;
 
 pub use self::filter::DecisionFilter;
-pub use self::log::DecisionLog;
+pub use self::log::{DELETION_RETENTION_SECONDS, DecisionLog, MAX_LAPSED_BAN_COUNT, SentBan};
 pub use self::stream::{BouncerKind, Delivery, Poll};
 use super::format_address_or_prefix;
 use crate::snapshot::count_remaining_seconds;

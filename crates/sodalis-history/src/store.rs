@@ -1,0 +1,289 @@
+//! The store, and the one function through which results change it.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ipnet::IpNet;
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use redb::WriteTransaction;
+use sodalis_blocklist::{Blocklist, Evidence, SentBan, StoredEntry};
+use sodalis_host::Disk;
+use sodalis_protocol::Epoch;
+use sodalis_protocol::config::Timing;
+use sodalis_sketch::{Activity, Source};
+
+use crate::database::Database;
+use crate::events::Tracker;
+use crate::tables::{read_metadata, write_metadata};
+use crate::{AddressIndex, EventId, EventLog, OwnReports, bans, snapshot};
+
+/// When the file system created the file in which the store was last used.
+pub(crate) const CREATION_TIME_KEY: &str = "creation time";
+
+pub struct Store {
+    pub events: EventLog,
+    pub addresses: AddressIndex,
+    pub(crate) database: Arc<Database>,
+    retention: Duration,
+    writer: Mutex<Writer>,
+}
+
+#[derive(Default)]
+struct Writer {
+    /// With the database's generation. `None` after a failed write, which discards its changes.
+    tracker: Option<(u64, Tracker)>,
+    /// The log's last id when this process first read it.
+    start_id: Option<EventId>,
+    /// The highest id that this process has stored or found stored.
+    committed_id: EventId,
+}
+
+/// Where the updates continue.
+#[derive(Clone, Copy)]
+pub struct Position {
+    /// Changes when a corrupt file is replaced, after which updates for the old one fail.
+    pub generation: u64,
+    /// The first epoch whose floods and own sources have not been recorded.
+    pub next_epoch: Option<Epoch>,
+    /// The first epoch that the announced entries do not cover.
+    pub next_listed_epoch: Option<Epoch>,
+}
+
+/// What one transaction applies.
+#[derive(Clone, Copy)]
+pub struct Update<'a> {
+    pub generation: u64,
+    pub time: Timestamp,
+    pub epoch: Option<EpochUpdate<'a>>,
+    pub list: Option<ListUpdate<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct EpochUpdate<'a> {
+    /// The epoch after the previous update's. If it precedes `epoch`, the ledger has a gap.
+    pub expected_epoch: Epoch,
+    pub epoch: Epoch,
+    pub findings: EpochFindings<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum EpochFindings<'a> {
+    Published {
+        sources: &'a [Source],
+        activity: &'a Activity,
+        own_sources: &'a [(IpNet, Evidence)],
+        first_unexpired_epoch: Epoch,
+    },
+    /// The epoch is published, but nobody retains its findings.
+    Unavailable,
+    /// The epoch is failed or withheld.
+    Absent,
+}
+
+#[derive(Clone, Copy)]
+pub struct ListUpdate<'a> {
+    pub blocklist: &'a Blocklist,
+    /// The first epoch that `blocklist` does not cover.
+    pub next_epoch: Epoch,
+    /// `None` for the current list. For the list of a missed epoch, it is that epoch's close.
+    pub past_time: Option<Timestamp>,
+}
+
+impl Position {
+    fn new(Tracker { progress, .. }: &Tracker, generation: u64) -> Self {
+        Self {
+            generation,
+            next_epoch: progress.next_epoch,
+            next_listed_epoch: progress.next_listed_epoch,
+        }
+    }
+}
+
+impl Store {
+    /// In the data directory. The name dates from when the file had only the events.
+    pub const FILE_NAME: &str = "events-v1.redb";
+
+    pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
+        let database = Arc::new(Database::new(disk));
+        Self {
+            events: EventLog { database: database.clone() },
+            addresses: AddressIndex::new(database.clone(), timing, retention),
+            database,
+            retention,
+            writer: Mutex::default(),
+        }
+    }
+
+    /// Precedes the first update of each generation. The address history continues at
+    /// [`AddressIndex::get_next_epoch`].
+    pub fn load_position(&self) -> Result<Position> {
+        self.use_tracker(|tracker, generation| {
+            self.addresses.discard_pending_rows()?;
+            Ok(Position::new(tracker, generation))
+        })
+    }
+
+    /// Waits until the file of `generation` has been replaced, because it was corrupt. Readers then
+    /// fail until an update has the current list.
+    pub async fn wait_for_replacement(&self, generation: u64) {
+        // The sender lives as long as `self`.
+        let _ = self.database.generation.subscribe().wait_for(|&other| other != generation).await;
+    }
+
+    /// Applies `update` to the announced entries, the events, the withdrawn bans, the address
+    /// history and the position, atomically and durably. Returns the log's last id. It may be
+    /// repeated after an error.
+    pub fn apply_update(&self, update: Update) -> Result<EventId> {
+        let Update { generation, time, epoch, list } = update;
+        self.use_tracker(|tracker, _| {
+            epoch.inspect(|epoch| tracker.record_epoch(epoch, time));
+            list.inspect(|list| tracker.record_list(list, time));
+            let history_epoch = epoch.filter(|epoch| self.addresses.is_next_epoch(epoch));
+            let segment =
+                history_epoch.map_or(Ok(None), |it| self.addresses.find_due_segment(&it))?;
+            if tracker.has_changes() || segment.is_some() {
+                let retention_start = time.checked_sub(self.retention).unwrap_or(Timestamp::MIN);
+                self.commit_in_generation(generation, |transaction| {
+                    segment.iter().try_for_each(|segment| segment.write_segment(transaction))?;
+                    tracker.write_changes(transaction, retention_start)
+                })?;
+            }
+            history_epoch.inspect(|epoch| self.addresses.add_epoch(epoch, segment.is_some()));
+            if list.is_some_and(|list| list.past_time.is_none()) {
+                // No replacement can begin while a snapshot is open.
+                self.database.read_snapshot(|_| {
+                    self.check_generation(generation)?;
+                    self.database.is_rebuilding.store(false, Ordering::Relaxed);
+                    Ok(())
+                })?;
+            }
+            Ok(tracker.progress.last_id)
+        })
+    }
+
+    /// Adds `epoch` to the address history alone, which lags after a start.
+    pub fn index_epoch(&self, generation: u64, epoch: &EpochUpdate) -> Result<()> {
+        let _writer = self.writer.lock();
+        self.check_generation(generation)?;
+        if self.addresses.is_next_epoch(epoch) {
+            let segment = self.addresses.find_due_segment(epoch)?;
+            if let Some(segment) = &segment {
+                self.commit_in_generation(generation, |transaction| {
+                    segment.write_segment(transaction)
+                })?;
+            }
+            self.addresses.add_epoch(epoch, segment.is_some());
+        }
+        Ok(())
+    }
+
+    /// Fills a log that has never had an event from [`EventLog::BACKUP_FILE_NAME`], if that exists.
+    pub fn import_events(&self, now: Timestamp) -> Result<Position> {
+        self.use_tracker(|tracker, generation| {
+            tracker.import_backup(&self.database, now)?;
+            Ok(Position::new(tracker, generation))
+        })
+    }
+
+    /// Records that events after the last one may have been served and lost, if `is_loss_suspected`
+    /// or if the file is a copy. A copy has another `creation_time` than the stored one.
+    pub fn check_for_loss(
+        &self,
+        is_loss_suspected: bool,
+        creation_time: Option<Timestamp>,
+        now: Timestamp,
+    ) -> Result<()> {
+        self.use_tracker(|tracker, generation| {
+            let stored_time: Option<Timestamp> = self
+                .database
+                .read_snapshot(|snapshot| read_metadata(snapshot, CREATION_TIME_KEY))?;
+            if is_loss_suspected || (stored_time.is_some() && stored_time != creation_time) {
+                tracing::warn!("the event log may lack events that were served");
+                tracker.mark_loss(now);
+            } else if stored_time == creation_time {
+                return Ok(());
+            }
+            self.commit_in_generation(generation, |transaction| {
+                write_metadata(transaction, CREATION_TIME_KEY, &creation_time)?;
+                tracker.write_changes(transaction, Timestamp::MIN)
+            })
+        })
+    }
+
+    /// Returns the announced entries in order, unless the store ends before `min_epoch`.
+    pub fn list_entries(&self, min_epoch: Epoch) -> Result<Vec<StoredEntry>> {
+        self.use_tracker(|tracker, _| {
+            let is_recent = tracker.progress.next_epoch >= Some(min_epoch);
+            Ok(if is_recent { tracker.list_entries() } else { Vec::new() })
+        })
+    }
+
+    /// Returns the recently withdrawn bans, which a bouncer may still hold. With `includes_announced`
+    /// it adds the bans of the announced entries. It does not wait for an update.
+    pub fn list_sent_bans(&self, includes_announced: bool, now: Timestamp) -> Result<Vec<SentBan>> {
+        self.database.read_snapshot(|snapshot| {
+            let mut bans = bans::read_withdrawn_bans(snapshot, now)?;
+            if includes_announced {
+                bans.extend(Tracker::read_announced_bans(snapshot)?);
+            }
+            Ok(bans)
+        })
+    }
+
+    pub fn read_own_reports(&self) -> Result<OwnReports> {
+        OwnReports::read_from_database(self.database.clone())
+    }
+
+    /// Writes the state after one transaction, for [`crate::save_snapshot`]. Updates continue.
+    pub fn write_snapshot(&self, output: &mut impl Write) -> Result<()> {
+        self.database.read_for_client(|snapshot| snapshot::write_snapshot(snapshot, output))?
+    }
+
+    #[cfg(test)]
+    pub(crate) fn remove_events_before(&self, time: Timestamp) -> Result<()> {
+        self.use_tracker(|tracker, _| {
+            self.database.commit_change(|transaction| {
+                tracker.compact_log(transaction, time)?;
+                tracker.write_changes(transaction, time)
+            })
+        })
+    }
+
+    fn check_generation(&self, generation: u64) -> Result<()> {
+        ensure!(generation == *self.database.generation.borrow(), "the file has been replaced");
+        Ok(())
+    }
+
+    fn commit_in_generation(
+        &self,
+        generation: u64,
+        change: impl FnOnce(&WriteTransaction) -> Result<()>,
+    ) -> Result<()> {
+        self.database.commit_change(|transaction| {
+            self.check_generation(generation)?;
+            change(transaction)
+        })
+    }
+
+    /// `action` also gets the generation from which the tracker was read.
+    fn use_tracker<T>(&self, action: impl FnOnce(&mut Tracker, u64) -> Result<T>) -> Result<T> {
+        let writer = &mut *self.writer.lock();
+        let (generation, mut tracker) = self.database.read_snapshot(|snapshot| {
+            // Any reader may have found the file corrupt, and replaced it.
+            let generation = *self.database.generation.borrow();
+            let current = writer.tracker.take().filter(|(other, _)| *other == generation);
+            current.map_or_else(|| Ok((generation, Tracker::read_state(snapshot)?)), Ok)
+        })?;
+        let last_id = tracker.progress.last_id;
+        tracker.needs_new_ids = last_id <= *writer.start_id.get_or_insert(last_id);
+        tracker.committed_id = writer.committed_id;
+        let output = action(&mut tracker, generation)?;
+        writer.committed_id = writer.committed_id.max(tracker.progress.last_id);
+        writer.tracker = Some((generation, tracker));
+        Ok(output)
+    }
+}

@@ -1,0 +1,27 @@
+//! Tests of the store. `crates/sodalis-simulation/tests/gateway/store.rs` adds disk faults.
+
+mod addresses;
+mod events;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use sodalis_host::SystemDisk;
+use sodalis_protocol::Epoch;
+use sodalis_protocol::config::Timing;
+use sodalis_sketch::{Activity, Source};
+use tempfile::TempDir;
+
+use crate::*;
+
+fn create_epoch_update(epoch: Epoch, sources: &[Source]) -> EpochUpdate<'_> {
+    static NO_ACTIVITY: std::sync::LazyLock<Activity> = std::sync::LazyLock::new(Activity::default);
+    let findings = EpochFindings::Published {
+        sources,
+        activity: &NO_ACTIVITY,
+        own_sources: &[],
+        first_unexpired_epoch: epoch,
+    };
+    EpochUpdate { expected_epoch: epoch, epoch, findings }
+}
