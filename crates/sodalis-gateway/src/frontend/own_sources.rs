@@ -8,7 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use sodalis_blocklist::find_overlapping;
+use sodalis_blocklist::{Evidence, find_overlapping};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_sketch::Source;
@@ -53,19 +53,20 @@ impl OwnSources {
         }
     }
 
-    /// Returns the member's hosts in `result`, each with its source. A source without hosts counts
-    /// only if the member has all of it, because the sender may be in another network's part.
+    /// Returns the member's hosts in `result`, each with its evidence and its source. A source without
+    /// hosts counts only if the member has all of it, because the sender may be in another part.
     pub fn list_released<'a>(
         &self,
         result: &'a EpochResult,
-    ) -> impl Iterator<Item = (IpNet, &'a Source)> {
+    ) -> impl Iterator<Item = (IpNet, Evidence, &'a Source)> {
         self.space.iter().flat_map(|&space| {
             let sources = find_overlapping(&result.sources, space, |source| source.prefix).iter();
             let released = sources.flat_map(|source| {
-                let whole = source.hosts.is_empty().then_some(&source.prefix);
-                whole.into_iter().chain(&source.hosts).map(move |&prefix| (prefix, source))
+                let whole = source.hosts.is_empty().then(|| (source.prefix, source.into()));
+                let released = whole.into_iter().chain(Evidence::list_hosts(source));
+                released.map(move |(prefix, evidence)| (prefix, evidence, source))
             });
-            released.filter(move |(prefix, _)| space.contains(prefix))
+            released.filter(move |(prefix, ..)| space.contains(prefix))
         })
     }
 
@@ -76,7 +77,7 @@ impl OwnSources {
         }
         let mut last_epochs = self.last_epochs.lock();
         last_epochs.retain(|_, last_epoch| *last_epoch >= first_unexpired_epoch);
-        for (prefix, source) in self.list_released(result) {
+        for (prefix, _, source) in self.list_released(result) {
             last_epochs.insert(prefix, epoch);
             if !recent.contains_key(&prefix) {
                 if recent.len() >= MAX_SOURCE_COUNT {

@@ -203,7 +203,7 @@ impl Frontend {
         LoadedEpoch {
             expected_epoch,
             epoch: entry.epoch,
-            own_sources: own_sources.map(|(prefix, source)| (prefix, source.into())).collect(),
+            own_sources: own_sources.map(|(prefix, evidence, _)| (prefix, evidence)).collect(),
             first_unexpired_epoch: self.blocklist.get_window_start(entry.epoch),
             result,
         }

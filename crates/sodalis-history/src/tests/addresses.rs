@@ -10,7 +10,7 @@ const FIRST_EPOCH: u64 = 20_833 * EPOCHS_PER_DAY;
 fn create_source(epoch: u64) -> Source {
     let hosts = ["11.0.0.1/32", "11.0.0.200/32"].map(|text| text.parse().unwrap());
     let source = Source::new("11.0.0.0/24".parse().unwrap(), 3, Attributes::default());
-    Source { hosts: hosts[..1 + usize::from(epoch.is_multiple_of(10))].to_vec(), ..source }
+    source.with_hosts(hosts.into_iter().take(1 + usize::from(epoch.is_multiple_of(10))))
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod hung_output;
 mod limits;
 mod measurements;
 mod missed_changes;
+mod model;
 mod namespace;
 mod outputs;
 #[path = "../common/requirements.rs"]

@@ -1,9 +1,13 @@
 //! The figures of `docs/reference/interface-speed.md` that need a long or large ledger.
 //! They assert nothing.
 
-use std::time::Instant;
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
 
-use sodalis_sketch::Findings;
+use ipnet::IpNet;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use sodalis_sketch::{Findings, Source};
 
 use crate::support::*;
 
@@ -35,7 +39,7 @@ fn measure_paths(results: impl Iterator<Item = Findings>) {
     let last_epoch = results.map(|findings| gateway.append_findings(&findings)).last().unwrap();
     let wait_for_index = |gateway: &TestGateway| {
         while gateway.fetch_json(PATHS[0])["total"]["last_epoch"] != last_epoch.0 {
-            std::thread::sleep(std::time::Duration::from_millis(100));
+            std::thread::sleep(Duration::from_millis(100));
         }
     };
     wait_for_index(&gateway);
@@ -48,12 +52,7 @@ fn measure_paths(results: impl Iterator<Item = Findings>) {
         };
         println!("{path}: {:.1?}", [(); 3].map(fetch_path));
     }
-    for name in ["events-v1.redb", "history-v1.redb"] {
-        println!(
-            "{name}: {} MB",
-            gateway.get_path("data").join(name).metadata().unwrap().len() / 1_000_000
-        );
-    }
+    print_store_size(&gateway);
     let (gateway, start) = (gateway.restart_gateway("blocklist.enforce = true"), Instant::now());
     wait_until("the blocklist is loaded", || {
         (gateway.fetch_response(PATHS[13]).0 == 200).then_some(())
@@ -81,4 +80,72 @@ fn measure_outbreak() {
     let mut sources = create_scanners(1_100_000);
     sources[65_536..].iter_mut().for_each(|source| source.hosts.clear());
     measure_paths(std::iter::repeat_n(Findings { sources, ..Findings::default() }, 60));
+}
+
+fn print_store_size(gateway: &TestGateway) {
+    let byte_count = gateway.get_path("data/events-v1.redb").metadata().unwrap().len();
+    println!("the store has {} MB", byte_count / 1_000_000);
+}
+
+/// Returns the number after `name` in a file of `/proc/self`.
+fn read_process_figure(file_name: &str, name: &str) -> u64 {
+    let text = std::fs::read_to_string(format!("/proc/self/{file_name}")).unwrap();
+    text.split_once(name).unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+}
+
+fn create_botnet_findings(mut hosts: Vec<u32>) -> Findings {
+    let attributes = create_scanner("11.0.0.1").get_attributes();
+    let get_prefix =
+        |bits, length| IpNet::new_assert(Ipv4Addr::from_bits(bits).into(), length).trunc();
+    hosts.sort_unstable();
+    hosts.dedup();
+    let sources = hosts.chunk_by(|first, second| first >> 8 == second >> 8).map(|hosts| {
+        Source::new(get_prefix(hosts[0], 24), 3, attributes)
+            .with_hosts(hosts.iter().map(|&host| get_prefix(host, 32)))
+    });
+    Findings { sources: sources.collect(), ..Findings::default() }
+}
+
+/// `BOTNET_HOSTS` scattered hosts, a million by default, are released in each of 100 epochs, and 1%
+/// of them are replaced each time. The writes include the ledger's entry, but not its findings.
+#[test]
+#[ignore = "a measurement"]
+fn measure_botnet() {
+    let host_count = std::env::var("BOTNET_HOSTS").map_or(1_000_000, |text| text.parse().unwrap());
+    let settings = "blocklist = { enforce = true, max_entries = 2_000_000 }";
+    let (gateway, mut random) = (TestGateway::start_gateway(settings), StdRng::seed_from_u64(1));
+    let addresses = 46 << 24..100 << 24;
+    let mut hosts = Vec::from_iter((0..host_count).map(|_| random.random_range(addresses.clone())));
+    let wait_for_ban = |gateway: &TestGateway, host: u32| {
+        let path = format!("/v1/decisions?ip={}", Ipv4Addr::from_bits(host));
+        while !gateway.fetch_response(&path).1.contains("\"ban\"") {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    for index in 0..100 {
+        for position in (0..host_count / 100)
+            .map(|count| if count == 0 { 0 } else { random.random_range(0..host_count) })
+            .collect::<Vec<_>>()
+        {
+            hosts[position] = random.random_range(addresses.clone());
+        }
+        let body_hash =
+            gateway.store_findings(FIRST_EPOCH + index, &create_botnet_findings(hosts.clone()));
+        let (start, start_bytes) = (Instant::now(), read_process_figure("io", "wchar:"));
+        gateway.append_published(body_hash);
+        wait_for_ban(&gateway, hosts[0]);
+        let list_millis = start.elapsed().as_millis();
+        gateway.wait_for_store();
+        println!(
+            "epoch {index}: listed after {list_millis} ms, stored after {} ms, {} kB written, {} MiB resident",
+            start.elapsed().as_millis(),
+            (read_process_figure("io", "wchar:") - start_bytes) / 1000,
+            read_process_figure("status", "VmRSS:") >> 10
+        );
+    }
+    print_store_size(&gateway);
+    let (start, gateway) = (Instant::now(), gateway.restart_gateway(settings));
+    wait_for_ban(&gateway, hosts[0]);
+    let peak_mib = read_process_figure("status", "VmHWM:") >> 10;
+    println!("restart: blocklist after {:.1?}; peak {peak_mib} MiB", start.elapsed());
 }

@@ -143,13 +143,7 @@ impl TestGateway {
         change: impl FnOnce(&Path),
     ) -> Self {
         // The entries list the member without its submissions, so unrecorded ones imply an old disk.
-        wait_until("the event log has every result", || {
-            let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
-            self.frontend
-                .get_next_event_epoch()
-                .is_none_or(|epoch| epoch > published_epoch)
-                .then_some(())
-        });
+        self.wait_for_store();
         let (directory, listener) = (self.directory.clone(), self.listener.try_clone().unwrap());
         let stop_millis = self
             .gateway
@@ -159,6 +153,16 @@ impl TestGateway {
         drop(self);
         change(&directory.path().join("data"));
         Self::start_on_listener(directory, listener, settings, groups, stop_millis)
+    }
+
+    pub fn wait_for_store(&self) {
+        let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
+        wait_until("the store has every result", || {
+            self.frontend
+                .get_next_event_epoch()
+                .is_none_or(|epoch| epoch > published_epoch)
+                .then_some(())
+        });
     }
 
     pub fn start_in(directory: Arc<TempDir>, settings: &str) -> Self {
