@@ -98,6 +98,7 @@ pub fn decode_state(bytes: &[u8]) -> Result<GroupState, DecodeError> {
             ..PerGroup::from(rosters).map_values(|roster| Arc::new(convert_roster(roster)))
         },
         logical_millis,
+        ..GroupState::new(head)
     })
 }
 
