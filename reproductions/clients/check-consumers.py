@@ -277,7 +277,7 @@ class Subject:
 
     def inject_corruption(self):
         with self.stop_gateway():
-            name = self.generator.choice(["events-v1.redb", "history-v1.redb", "ledger/entries.redb", "decisions-v1", "ledger/bodies-v1"])
+            name = self.generator.choice(["events-v1.redb", "ledger/entries.redb", "ledger/bodies-v1"])
             path, self.has_loss = self.data_directory / name, self.has_loss or name == "events-v1.redb"
             mode = self.generator.choice(["flip", "truncate", "delete"])
             self.faults[-1] += f" {name} {mode}"
@@ -347,7 +347,7 @@ class Subject:
                         self.gateway.wait_for_catch_up()
                     getattr(self, f"inject_{name}")()
                     counts[f"fault {name}"] += 1
-                    if name in ("empty_disk", "old_disk", "restore") or re.search("decisions-v1|^full_disk.*restart", self.faults[-1]):
+                    if name in ("empty_disk", "old_disk", "restore") or re.search("^full_disk.*restart", self.faults[-1]):
                         self.disk_loss_time = time.time()
                     log_message(f"{self.name}: {self.faults[-1]} has ended")
                     time.sleep(self.generator.choice([0.3, 2]))
@@ -447,7 +447,7 @@ class Subject:
             self.compare_sets("text", {line for line in (self.output_directory / "text").read_text().splitlines() if line[0] != "#"}, blocked)
             # The bouncer bans only the first address of a range.
             bans, expected = set(self.bouncer.read_bans()), {prefix.split("/")[0] + "/32" for prefix in blocked if ":" not in prefix}
-            # After a loss of decisions-v1, a withdrawn ban lasts until its expiry.
+            # After a restart on a full disk, a withdrawn ban lasts until its expiry.
             self.compare_sets("bouncer", bans & expected if time.time() < self.disk_loss_time + self.policy["expiry_seconds"] else bans, expected)
 
     def check_completeness(self):

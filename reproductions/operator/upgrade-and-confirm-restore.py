@@ -118,7 +118,7 @@ def run_restores(consortium):
     holder.start_process()
     check_condition(poll_until(lambda: "ledger_contradicted" in holder.send_request("/v1/status")[1], 20), "no ledger_contradicted")
     holder.stop_process()
-    for name in ("ledger", "history-v1.redb"):
+    for name in ("ledger", "events-v1.redb"):
         shutil.move(holder.directory / "data" / name, holder.directory / name)
     holder.start_process()
     consortium.wait_for_publication()

@@ -207,9 +207,8 @@ impl Gateway {
     ) -> Result<Arc<EpochResult>, ResultError> {
         let body = self.wait_for_body(entry).await?;
         let decode = move || body.map(|body| Findings::decode_sources(&body, includes_hostless));
-        let sources = self.host.run_blocking(decode).await.transpose();
-        let sources = sources.map_err(|error| ResultError::Findings(entry.epoch, error))?;
-        let findings = Findings { sources: sources.unwrap_or_default(), ..Findings::default() };
+        let findings = self.host.run_blocking(decode).await.transpose();
+        let findings = findings.map_err(|error| ResultError::Findings(entry.epoch, error))?.unwrap_or_default();
         Ok(Arc::new(EpochResult::new(entry, findings, &self.get_consortium())))
     }
 

@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::WriteTransaction;
-use sodalis_blocklist::{Blocklist, Evidence, SentBan, StoredEntry};
+use sodalis_blocklist::{Blocklist, Evidence, StoredEntry};
 use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
@@ -19,7 +19,7 @@ use sodalis_sketch::{Activity, Source};
 use crate::database::Database;
 use crate::events::Tracker;
 use crate::tables::{read_metadata, write_metadata};
-use crate::{AddressIndex, EventId, EventLog, OwnReports, bans, snapshot};
+use crate::{AddressIndex, EventId, EventLog, OwnReports, snapshot};
 
 /// When the file system created the file in which the store was last used.
 pub(crate) const CREATION_TIME_KEY: &str = "creation time";
@@ -219,18 +219,6 @@ impl Store {
         self.use_tracker(|tracker, _| {
             let is_recent = tracker.progress.next_epoch >= Some(min_epoch);
             Ok(if is_recent { tracker.list_entries() } else { Vec::new() })
-        })
-    }
-
-    /// Returns the recently withdrawn bans, which a bouncer may still hold. With `includes_announced`
-    /// it adds the bans of the announced entries. It does not wait for an update.
-    pub fn list_sent_bans(&self, includes_announced: bool, now: Timestamp) -> Result<Vec<SentBan>> {
-        self.database.read_snapshot(|snapshot| {
-            let mut bans = bans::read_withdrawn_bans(snapshot, now)?;
-            if includes_announced {
-                bans.extend(Tracker::read_announced_bans(snapshot)?);
-            }
-            Ok(bans)
         })
     }
 

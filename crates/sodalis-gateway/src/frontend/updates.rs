@@ -107,7 +107,7 @@ impl Frontend {
     /// are none to append, the address history catches up.
     async fn follow_blocklist(&self, generation: u64) -> Infallible {
         // After a start, the blocklist and the history both decode old results. Enforcement goes first.
-        let listed_epoch = self.blocklist.wait_for_blocklist().await.summary.epoch;
+        let mut listed_epoch = self.blocklist.wait_for_blocklist().await.summary.epoch;
         let (mut versions, mut position, mut end_epoch) =
             (self.blocklist.follow_versions(), None, Epoch(0));
         let mut history_cursor = EntryCursor::new(&self.gateway.ledger, Epoch(0));
@@ -124,7 +124,11 @@ impl Frontend {
                     if version.readiness == Readiness::Confirmed {
                         let position = match &mut position {
                             Some(position) => position,
-                            None => position.insert(self.prepare_event_log(generation).await),
+                            None => {
+                                listed_epoch = version.blocklist.summary.epoch;
+                                self.is_history_loaded.send_replace(listed_epoch < Some(history_epoch));
+                                position.insert(self.prepare_event_log(generation).await)
+                            }
                         };
                         self.apply_version(position, version).await;
                     }

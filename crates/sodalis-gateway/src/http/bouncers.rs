@@ -32,8 +32,8 @@ type Parameters = Query<Vec<(String, String)>>;
 pub struct Bouncers {
     /// Empty until the first poll, so that a gateway without bouncers does no work for them.
     log: DecisionLog,
-    /// Whether the store had the current list when `log` was last compared with its sent bans.
-    was_store_current: Option<bool>,
+    /// The store's state when `log` was last compared with its sent bans.
+    compared_state: Option<StoreState>,
     failed_read_time: Option<Instant>,
     /// The list that `log` has recorded last.
     recorded_list: Weak<Blocklist>,
@@ -43,6 +43,13 @@ pub struct Bouncers {
     /// By a hash of the same, its port, and the client that a proxy names.
     connection_cursors: Cursors,
     hasher: RandomState,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum StoreState {
+    CatchingUp,
+    HasCurrentList,
+    HasCurrentHistory,
 }
 
 #[derive(Default)]
@@ -98,20 +105,25 @@ impl Bouncers {
         }
     }
 
-    /// Withdraws the bans of earlier processes. That is repeated once the store has the current
-    /// list, because an old disk learns of some of those bans only from the epochs that it has missed.
+    /// Withdraws the bans of earlier processes. That is repeated as the store catches up, because an
+    /// old or new disk learns of some of those bans only from the results.
     fn correct_sent_bans(&mut self, frontend: &Frontend) {
-        let (is_store_current, now) = (frontend.events.is_current(), frontend.gateway.get_time());
-        if self.was_store_current >= Some(is_store_current)
+        let state = match (frontend.events.is_current(), *frontend.is_history_loaded.borrow()) {
+            (false, _) => StoreState::CatchingUp,
+            (true, false) => StoreState::HasCurrentList,
+            (true, true) => StoreState::HasCurrentHistory,
+        };
+        if self.compared_state >= Some(state)
             || self.failed_read_time.is_some_and(|time| time.elapsed() < READ_RETRY_DELAY)
         {
             return;
         }
-        match frontend.store.list_sent_bans(!is_store_current, now) {
+        let (settings, now) = (&frontend.blocklist.settings, frontend.gateway.get_time());
+        match frontend.store.list_sent_bans(state == StoreState::CatchingUp, settings, now) {
             Ok(sent_bans) => {
                 self.log.correct_sent_bans(sent_bans, now);
-                (self.was_store_current, self.responses) =
-                    (Some(is_store_current), Default::default());
+                (self.compared_state, self.responses) =
+                    (Some(state), Default::default());
             }
             Err(error) => {
                 tracing::error!("bouncers may keep the bans of an earlier process: {error:#}");

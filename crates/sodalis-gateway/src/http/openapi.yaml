@@ -161,6 +161,15 @@ paths:
       responses:
         "204": { description: Its absence no longer makes submissions partial. }
         default: { $ref: "#/components/responses/error" }
+  /v1/snapshot:
+    post:
+      operationId: createSnapshot
+      summary: A consistent copy of the gateway's database, for `sodalis backup`
+      responses:
+        "200":
+          description: Its format is internal, and may change with each release.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/error" }
   /v1/alarms:
     get:
       operationId: listAlarms
@@ -632,6 +641,10 @@ components:
         protected_count: { type: integer }
         omitted_count: { type: integer }
         filtered_count: { type: integer, description: Entries that a filter or policy excludes. }
+        reflection_ports:
+          description: The UDP source ports of the reflected floods in the unexpired results.
+          type: array
+          items: { type: integer }
     BlocklistEntry:
       type: object
       required: [prefix, action, expires, spoofable, reflector]

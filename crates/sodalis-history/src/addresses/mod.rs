@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ipnet::IpNet;
+use jiff::Timestamp;
 use parking_lot::Mutex;
-use redb::WriteTransaction;
+use redb::{ReadTransaction, WriteTransaction};
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::Evidence;
 use sodalis_protocol::Epoch;
@@ -205,6 +206,17 @@ impl AddressIndex {
         pending.release_count += sources.len();
         pending.epochs =
             if pending.epochs.is_empty() { epoch } else { pending.epochs.start }..epoch + 1;
+    }
+
+    /// Returns hosts and sources that were released since `time`, each with the close of such an
+    /// epoch in Unix seconds. A prefix may recur. Beyond `max_count`, the oldest segments are left out.
+    pub(crate) fn list_recent_releases(&self, snapshot: &ReadTransaction, time: Timestamp, max_count: usize) -> Result<Vec<(IpNet, i64)>> {
+        let min_epoch = self.timing.get_epoch_at(time.as_millisecond().unsigned_abs());
+        let pending_rows = self.pending.lock().rows.clone();
+        let stored_rows = segments::read_newest_rows(snapshot, min_epoch, max_count.saturating_sub(pending_rows.len()))?;
+        let rows = pending_rows.iter().chain(&stored_rows).filter(|(_, counts)| counts.last_epoch >= min_epoch);
+        let get_close_second = |epoch| (self.timing.get_start_millis(epoch + 1) / 1000) as i64;
+        Ok(rows.map(|&(prefix, counts)| (prefix, get_close_second(counts.last_epoch))).collect())
     }
 
     fn get_day(&self, epoch: Epoch) -> u64 {

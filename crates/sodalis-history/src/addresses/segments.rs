@@ -2,6 +2,7 @@
 //! day, in compressed blocks. It is never rewritten, so its cost does not grow during the day.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::ops::RangeBounds;
 
 use anyhow::Result;
 use ipnet::IpNet;
@@ -11,7 +12,7 @@ use sodalis_blocklist::Evidence;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::FlagSet;
 
-use super::{ReleaseCounts, Row};
+use super::{MAX_PENDING_EPOCH_COUNT, ReleaseCounts, Row};
 use crate::merge_sorted;
 use crate::tables::{ADDRESS_BLOCKS, decode_rows, encode_rows};
 
@@ -118,24 +119,42 @@ pub(super) fn read_day(snapshot: &ReadTransaction, day: u64, range: IpNet) -> Re
         let (first_epoch, mut rows) = (first_block?.0.value().1, Vec::new());
         next_epoch = first_epoch + 1;
         for block in table.range((day, first_epoch, *keys.start())..(day, next_epoch, 0))? {
-            let mut key = 0;
-            for row in decode_rows::<StoredRow>(block?.1.value())? {
-                key += row.key_increment;
-                if keys.contains(&key) {
-                    let [first_epoch, last_epoch] =
-                        row.epoch_offsets.map(|offset| Epoch(first_epoch + offset));
-                    let (epoch_count, evidence) = (row.epoch_count, row.evidence.into());
-                    rows.push((
-                        decode_prefix(key)?,
-                        ReleaseCounts { first_epoch, last_epoch, epoch_count, evidence },
-                    ));
-                }
-            }
-            if key >= *keys.end() {
+            let (key, bytes) = block?;
+            rows.append(&mut decode_block(bytes.value(), Epoch(first_epoch), &keys)?);
+            if key.value().2 >= *keys.end() {
                 break;
             }
         }
         merge_sorted(&mut day_rows, rows, ReleaseCounts::merge_newer);
     }
     Ok(day_rows)
+}
+
+/// Returns the rows that end in `min_epoch` or later, unmerged and from the newest segment on, until
+/// there are `max_count`.
+pub(super) fn read_newest_rows(snapshot: &ReadTransaction, min_epoch: Epoch, max_count: usize) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for block in snapshot.open_table(ADDRESS_BLOCKS)?.iter()?.rev() {
+        let (key, bytes) = block?;
+        let first_epoch = Epoch(key.value().1);
+        if rows.len() >= max_count || first_epoch + MAX_PENDING_EPOCH_COUNT <= min_epoch {
+            break;
+        }
+        let block = decode_block(bytes.value(), first_epoch, &..)?;
+        rows.extend(block.into_iter().filter(|(_, counts)| counts.last_epoch >= min_epoch));
+    }
+    Ok(rows)
+}
+
+fn decode_block(bytes: &[u8], segment_epoch: Epoch, keys: &impl RangeBounds<u128>) -> Result<Vec<Row>> {
+    let (mut key, mut rows) = (0, Vec::new());
+    for StoredRow { key_increment, epoch_offsets, epoch_count, evidence } in decode_rows(bytes)? {
+        key += key_increment;
+        if keys.contains(&key) {
+            let [first_epoch, last_epoch] = epoch_offsets.map(|offset| segment_epoch + offset);
+            let counts = ReleaseCounts { first_epoch, last_epoch, epoch_count, evidence: evidence.into() };
+            rows.push((decode_prefix(key)?, counts));
+        }
+    }
+    Ok(rows)
 }

@@ -61,6 +61,10 @@ impl Tracker {
             .collect())
     }
 
+    pub fn has_loss_since(snapshot: &ReadTransaction, time: Timestamp) -> Result<bool> {
+        Ok(read_progress(snapshot)?.losses.iter().any(|loss| loss.end > time))
+    }
+
     /// Stores the changes since the previous call, and deletes the events before `retention_start`.
     pub fn write_changes(
         &mut self,

@@ -126,14 +126,19 @@ impl Findings {
         Ok(findings)
     }
 
-    /// Returns the sources of valid encoded findings, without repeating the checks. It expands those
-    /// without hosts only if `includes_hostless`.
+    /// Returns the sources and the reflection ports of valid encoded findings, without repeating the
+    /// checks. It expands the sources without hosts only if `includes_hostless`.
     pub fn decode_sources(
         bytes: &[u8],
         includes_hostless: bool,
-    ) -> Result<Vec<Source>, FindingsError> {
+    ) -> Result<Self, FindingsError> {
         let columns = Columns::decode_bytes(bytes)?;
-        Ok(columns.list_sources(|_, host_count| includes_hostless || host_count > 0))
+        let sources = columns.list_sources(|_, host_count| includes_hostless || host_count > 0);
+        let mut findings = Self { sources, ..Self::default() };
+        if let Columns::Version2(columns) = columns {
+            findings.activity.reflection_ports = columns.into_reflection_ports();
+        }
+        Ok(findings)
     }
 
     /// Returns the source that contains `host` in valid encoded findings, without expanding the

@@ -105,6 +105,10 @@ impl Columns {
         }
     }
 
+    pub fn into_reflection_ports(self) -> Vec<u16> {
+        self.trailer.reflection_ports
+    }
+
     pub fn into_findings(self) -> Findings {
         let mut sources = Vec::with_capacity(self.sources.len());
         sources.extend(self.list_sources(|_, _| true));

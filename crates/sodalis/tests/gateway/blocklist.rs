@@ -383,3 +383,18 @@ fn ipv4_mapped_allowlist_entries_protect_their_ipv4_addresses() {
     assert_eq!(gateway.list_blocked(), ["11.0.2.1/32"]);
     gateway.run_command("allowlist remove 11.0.1.0/24").unwrap();
 }
+
+#[test]
+fn reflection_ports_last_until_the_expiry_also_across_a_restart() {
+    let settings = "blocklist.expiry_seconds = 150";
+    let (gateway, mut findings) = (TestGateway::start_gateway(settings), sodalis_sketch::Findings::default());
+    for port in [4000, 3000] {
+        findings.activity.reflection_ports = vec![port];
+        gateway.publish_findings(&findings);
+    }
+    (0..13).for_each(|_| _ = gateway.publish_sources(Vec::new()));
+    let gateway = gateway.restart_gateway(settings);
+    assert_eq!(gateway.fetch_json("/v1/blocklist")["reflection_ports"], json!([3000, 4000]));
+    gateway.publish_sources(Vec::new());
+    assert_eq!(gateway.fetch_json("/v1/blocklist")["reflection_ports"], json!([3000]));
+}

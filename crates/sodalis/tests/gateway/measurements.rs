@@ -11,6 +11,10 @@ use sodalis_sketch::{Findings, Source};
 
 use crate::support::*;
 
+/// As in the product, so that times and resident memory are comparable.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WEEK_EPOCH_COUNT: u32 = 7 * 8640;
 const PATHS: [&str; 17] = [
     "/v1/history/11.0.0.1",

@@ -365,7 +365,9 @@ fn wait_for_rebuild(gateway: &TestGateway, file_name: &str, path: &str, expected
 fn history_that_is_damaged_while_in_use_is_rebuilt() {
     let gateway = TestGateway::start_gateway("retention = '1000s'");
     // Their rows fill several pages.
-    let scanners = (0..250).map(|index| create_scanner(&format!("11.{index}.0.1")));
+    let scanners = (0..20_000_u32).map(|index| {
+        create_scanner(&format!("11.{}.{}.{}", index >> 8, index & 255, index * index % 65_521 % 256))
+    });
     let epoch = gateway.publish_sources(scanners.collect());
     (0..30).for_each(|_| _ = gateway.publish_sources(Vec::new()));
     wait_until("the history has the last epoch", || {
@@ -374,5 +376,5 @@ fn history_that_is_damaged_while_in_use_is_rebuilt() {
     });
     let gateway = damage_open_database(gateway, EVENT_FILE);
     let expected = format!("\"first_epoch\":{epoch}");
-    wait_for_rebuild(&gateway, EVENT_FILE, "/v1/history/11.0.0.1", &expected);
+    wait_for_rebuild(&gateway, EVENT_FILE, "/v1/history/11.40.0.0/24", &expected);
 }
