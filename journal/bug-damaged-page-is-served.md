@@ -7,4 +7,4 @@
   file is opened, checked and replaced like any corrupt one.
 - **Rejected:** checking each entry's hash, which covers neither its signatures, the keys, nor the other databases.
 - **Cost:** 8 bytes of memory and one hash for each 4 KiB. The files are unchanged.
-- **Test:** `page_that_is_damaged_while_the_database_is_open_is_never_returned`, `reproductions/clients/damaged-ledger-entry-is-served.py` and `damaged-history-names-innocent-host.py`.
+- **Test:** `page_that_is_damaged_while_the_database_is_open_is_never_returned` and `reproductions/clients/damaged-ledger-entry-is-served.py`.

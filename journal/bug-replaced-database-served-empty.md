@@ -7,4 +7,4 @@
   recorded the list, or has returned to the file's last epoch.
 - **Failed attempt:** a flag at the renaming of a corrupt file. The history test then still got an empty file without it.
 - **Cost:** one metadata key in format 2.
-- **Test:** `history_that_is_damaged_while_in_use_is_rebuilt`, `file_that_is_replaced_while_in_use_gets_every_listing_again`, `reproductions/clients/replaced-event-log-serves-empty-list.py` and `replaced-history-is-not-rebuilt.py`.
+- **Test:** `history_that_is_damaged_while_in_use_is_rebuilt`, `file_that_is_replaced_while_in_use_gets_every_listing_again`, `reproductions/clients/replaced-event-log-serves-empty-list.py`.

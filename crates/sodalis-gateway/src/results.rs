@@ -208,7 +208,9 @@ impl Gateway {
         let body = self.wait_for_body(entry).await?;
         let decode = move || body.map(|body| Findings::decode_sources(&body, includes_hostless));
         let findings = self.host.run_blocking(decode).await.transpose();
-        let findings = findings.map_err(|error| ResultError::Findings(entry.epoch, error))?.unwrap_or_default();
+        let findings = findings
+            .map_err(|error| ResultError::Findings(entry.epoch, error))?
+            .unwrap_or_default();
         Ok(Arc::new(EpochResult::new(entry, findings, &self.get_consortium())))
     }
 

@@ -3,12 +3,14 @@
 use anyhow::Result;
 use jiff::{SignedDuration, Timestamp};
 use redb::{ReadTransaction, ReadableTable, WriteTransaction};
-use sodalis_blocklist::{BlocklistSettings, DELETION_RETENTION_SECONDS, MAX_LAPSED_BAN_COUNT, SentBan};
+use sodalis_blocklist::{
+    BlocklistSettings, DELETION_RETENTION_SECONDS, MAX_LAPSED_BAN_COUNT, SentBan,
+};
 
 use crate::addresses::widen_to_source;
 use crate::events::Tracker;
-use crate::{EventId, Store};
 use crate::tables::{WITHDRAWN_BANS, decode_rows, encode_rows};
+use crate::{EventId, Store};
 
 /// Bounds the work of recovering lost bans from the address history at about a second.
 const MAX_RECOVERED_ROW_COUNT: usize = 1 << 20;
@@ -16,7 +18,12 @@ const MAX_RECOVERED_ROW_COUNT: usize = 1 << 20;
 impl Store {
     /// Returns the recently withdrawn bans, which a bouncer may still hold. With `includes_announced`
     /// it adds the bans of the announced entries. It does not wait for an update.
-    pub fn list_sent_bans(&self, includes_announced: bool, settings: &BlocklistSettings, now: Timestamp) -> Result<Vec<SentBan>> {
+    pub fn list_sent_bans(
+        &self,
+        includes_announced: bool,
+        settings: &BlocklistSettings,
+        now: Timestamp,
+    ) -> Result<Vec<SentBan>> {
         self.database.read_snapshot(|snapshot| {
             let mut bans = read_withdrawn_bans(snapshot, now)?;
             if includes_announced {
@@ -24,9 +31,14 @@ impl Store {
             }
             // After a loss, any host of a recent result may have been banned.
             let expiry_seconds = settings.expiry_seconds as i64;
-            let start_time = now - SignedDuration::from_secs(DELETION_RETENTION_SECONDS + expiry_seconds);
+            let start_time =
+                now - SignedDuration::from_secs(DELETION_RETENTION_SECONDS + expiry_seconds);
             if settings.enforce && Tracker::has_loss_since(snapshot, start_time)? {
-                let releases = self.addresses.list_recent_releases(snapshot, start_time, MAX_RECOVERED_ROW_COUNT)?;
+                let releases = self.addresses.list_recent_releases(
+                    snapshot,
+                    start_time,
+                    MAX_RECOVERED_ROW_COUNT,
+                )?;
                 for (prefix, close_second) in releases {
                     if settings.include_prefixes || widen_to_source(prefix) != prefix {
                         bans.push(SentBan { prefix, expiry_second: close_second + expiry_seconds });

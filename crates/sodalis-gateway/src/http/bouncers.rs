@@ -122,8 +122,7 @@ impl Bouncers {
         match frontend.store.list_sent_bans(state == StoreState::CatchingUp, settings, now) {
             Ok(sent_bans) => {
                 self.log.correct_sent_bans(sent_bans, now);
-                (self.compared_state, self.responses) =
-                    (Some(state), Default::default());
+                (self.compared_state, self.responses) = (Some(state), Default::default());
             }
             Err(error) => {
                 tracing::error!("bouncers may keep the bans of an earlier process: {error:#}");

@@ -210,11 +210,23 @@ impl AddressIndex {
 
     /// Returns hosts and sources that were released since `time`, each with the close of such an
     /// epoch in Unix seconds. A prefix may recur. Beyond `max_count`, the oldest segments are left out.
-    pub(crate) fn list_recent_releases(&self, snapshot: &ReadTransaction, time: Timestamp, max_count: usize) -> Result<Vec<(IpNet, i64)>> {
+    pub(crate) fn list_recent_releases(
+        &self,
+        snapshot: &ReadTransaction,
+        time: Timestamp,
+        max_count: usize,
+    ) -> Result<Vec<(IpNet, i64)>> {
         let min_epoch = self.timing.get_epoch_at(time.as_millisecond().unsigned_abs());
         let pending_rows = self.pending.lock().rows.clone();
-        let stored_rows = segments::read_newest_rows(snapshot, min_epoch, max_count.saturating_sub(pending_rows.len()))?;
-        let rows = pending_rows.iter().chain(&stored_rows).filter(|(_, counts)| counts.last_epoch >= min_epoch);
+        let stored_rows = segments::read_newest_rows(
+            snapshot,
+            min_epoch,
+            max_count.saturating_sub(pending_rows.len()),
+        )?;
+        let rows = pending_rows
+            .iter()
+            .chain(&stored_rows)
+            .filter(|(_, counts)| counts.last_epoch >= min_epoch);
         let get_close_second = |epoch| (self.timing.get_start_millis(epoch + 1) / 1000) as i64;
         Ok(rows.map(|&(prefix, counts)| (prefix, get_close_second(counts.last_epoch))).collect())
     }

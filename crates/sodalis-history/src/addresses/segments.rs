@@ -132,7 +132,11 @@ pub(super) fn read_day(snapshot: &ReadTransaction, day: u64, range: IpNet) -> Re
 
 /// Returns the rows that end in `min_epoch` or later, unmerged and from the newest segment on, until
 /// there are `max_count`.
-pub(super) fn read_newest_rows(snapshot: &ReadTransaction, min_epoch: Epoch, max_count: usize) -> Result<Vec<Row>> {
+pub(super) fn read_newest_rows(
+    snapshot: &ReadTransaction,
+    min_epoch: Epoch,
+    max_count: usize,
+) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     for block in snapshot.open_table(ADDRESS_BLOCKS)?.iter()?.rev() {
         let (key, bytes) = block?;
@@ -146,13 +150,18 @@ pub(super) fn read_newest_rows(snapshot: &ReadTransaction, min_epoch: Epoch, max
     Ok(rows)
 }
 
-fn decode_block(bytes: &[u8], segment_epoch: Epoch, keys: &impl RangeBounds<u128>) -> Result<Vec<Row>> {
+fn decode_block(
+    bytes: &[u8],
+    segment_epoch: Epoch,
+    keys: &impl RangeBounds<u128>,
+) -> Result<Vec<Row>> {
     let (mut key, mut rows) = (0, Vec::new());
     for StoredRow { key_increment, epoch_offsets, epoch_count, evidence } in decode_rows(bytes)? {
         key += key_increment;
         if keys.contains(&key) {
             let [first_epoch, last_epoch] = epoch_offsets.map(|offset| segment_epoch + offset);
-            let counts = ReleaseCounts { first_epoch, last_epoch, epoch_count, evidence: evidence.into() };
+            let counts =
+                ReleaseCounts { first_epoch, last_epoch, epoch_count, evidence: evidence.into() };
             rows.push((decode_prefix(key)?, counts));
         }
     }

@@ -128,10 +128,7 @@ impl Findings {
 
     /// Returns the sources and the reflection ports of valid encoded findings, without repeating the
     /// checks. It expands the sources without hosts only if `includes_hostless`.
-    pub fn decode_sources(
-        bytes: &[u8],
-        includes_hostless: bool,
-    ) -> Result<Self, FindingsError> {
+    pub fn decode_sources(bytes: &[u8], includes_hostless: bool) -> Result<Self, FindingsError> {
         let columns = Columns::decode_bytes(bytes)?;
         let sources = columns.list_sources(|_, host_count| includes_hostless || host_count > 0);
         let mut findings = Self { sources, ..Self::default() };

@@ -387,7 +387,8 @@ fn ipv4_mapped_allowlist_entries_protect_their_ipv4_addresses() {
 #[test]
 fn reflection_ports_last_until_the_expiry_also_across_a_restart() {
     let settings = "blocklist.expiry_seconds = 150";
-    let (gateway, mut findings) = (TestGateway::start_gateway(settings), sodalis_sketch::Findings::default());
+    let (gateway, mut findings) =
+        (TestGateway::start_gateway(settings), sodalis_sketch::Findings::default());
     for port in [4000, 3000] {
         findings.activity.reflection_ports = vec![port];
         gateway.publish_findings(&findings);

@@ -366,7 +366,12 @@ fn history_that_is_damaged_while_in_use_is_rebuilt() {
     let gateway = TestGateway::start_gateway("retention = '1000s'");
     // Their rows fill several pages.
     let scanners = (0..20_000_u32).map(|index| {
-        create_scanner(&format!("11.{}.{}.{}", index >> 8, index & 255, index * index % 65_521 % 256))
+        create_scanner(&format!(
+            "11.{}.{}.{}",
+            index >> 8,
+            index & 255,
+            index * index % 65_521 % 256
+        ))
     });
     let epoch = gateway.publish_sources(scanners.collect());
     (0..30).for_each(|_| _ = gateway.publish_sources(Vec::new()));

@@ -198,8 +198,10 @@ impl TestGateway {
             .unwrap();
         std::fs::write(&token_path, format!("{TOKEN}\n")).unwrap();
         std::fs::set_permissions(&token_path, PermissionsExt::from_mode(0o600)).unwrap();
-        let (config, keys) =
-            (GatewayConfig::read_file(&config_path).unwrap(), TestConsortium::with_changes(5, |it| it.hash_version = 2));
+        let (config, keys) = (
+            GatewayConfig::read_file(&config_path).unwrap(),
+            TestConsortium::with_changes(5, |it| it.hash_version = 2),
+        );
         let consortium = watch::Sender::new(keys.consortium.clone());
         let start = start_tasks(
             &config,
