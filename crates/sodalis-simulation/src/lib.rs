@@ -18,6 +18,7 @@ use sodalis_protocol::GroupSet;
 use crate::cluster::configuration_change::{
     run_configuration_change, run_refused_version, run_version_faults,
 };
+use crate::cluster::faulty_group::run_faulty_group;
 use crate::cluster::group_faults::{
     GROUP_LOSSES, GroupFault, run_group_and_leader_loss, run_group_faults, run_maintenance,
 };
@@ -81,6 +82,8 @@ pub enum Scenario {
     GroupDegradation,
     /// One of four groups is down while another loses its leader; every epoch must be complete.
     GroupAndLeaderLoss,
+    /// One of four groups withholds, delays or falsifies its messages; every epoch must be complete.
+    FaultyGroup,
     /// One of four groups announces maintenance and stops; no result may be delayed.
     Maintenance,
     /// Overlapping faults on every node and gateway.
@@ -110,8 +113,9 @@ const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
 ];
 
 /// With four groups, these 100 seeds follow those of `MIXED_PERCENTAGES`.
-const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 4] = [
-    (Scenario::GroupLoss, 55),
+const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 5] = [
+    (Scenario::GroupLoss, 40),
+    (Scenario::FaultyGroup, 15),
     (Scenario::GroupDegradation, 20),
     (Scenario::GroupAndLeaderLoss, 20),
     (Scenario::Maintenance, 5),
@@ -170,6 +174,7 @@ impl Scenario {
                 run_group_faults(world.clone(), &GroupFault::draw_degradations(&world)).await
             }
             Self::GroupAndLeaderLoss => run_group_and_leader_loss(world).await,
+            Self::FaultyGroup => run_faulty_group(world).await,
             Self::Maintenance => run_maintenance(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,
             Self::Blackout => scenarios::run_outage(world, Duration::from_secs(1)).await,

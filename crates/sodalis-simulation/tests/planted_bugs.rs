@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use sodalis_protocol::GroupId;
+use sodalis_protocol::epoch::StatementSet;
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterShape, PlantedBug};
 use sodalis_simulation::raft_group::RaftGroup;
-use sodalis_simulation::world::{FileSystem, World, run_simulation};
+use sodalis_simulation::world::{FileSystem, World, alter_body, run_simulation};
 use tokio::time::sleep;
 
 /// Expects that one of a few seeds of `scenario` violates `promise`.
@@ -54,8 +56,16 @@ fn second_seal_is_caught() {
         let nodes = &cluster.nodes[GroupId::A];
         let backups: Vec<_> =
             nodes.iter().map(|node| node.file_system.lock().take_backup()).collect();
-        delay_evaluation(&cluster);
-        // Restoring all voters at once makes the group forget its first seal.
+        world.set_interceptor(|envelope, message| {
+            if (envelope.method, envelope.is_response) == (StatementSet::METHOD, false)
+                && envelope.sender.identity.party == Party::Group(GroupId::C)
+            {
+                alter_body(message, |set: &mut StatementSet| set.epochs.clear());
+            }
+            Duration::ZERO
+        });
+        // Without the seal of group c, nothing is decided. Restoring all voters at once makes group a
+        // forget its own, and one of three groups may seal again.
         cluster.sleep_until_offset(600).await;
         cluster.gateways[0].kill_process();
         for (node, backup) in nodes.iter().zip(backups) {

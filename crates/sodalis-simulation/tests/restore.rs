@@ -432,9 +432,9 @@ enum DiskState {
     Old,
 }
 
-/// Restarts `groups` after five submissions were acknowledged, which the third voter of each never
+/// Restarts `groups` after five submissions were certified, which the third voter of each never
 /// had. Returns the epoch's status and number of contributors.
-fn restart_after_acknowledgements(groups: &[GroupId], disks: [DiskState; 2]) -> (Status, usize) {
+fn restart_after_certificates(groups: &[GroupId], disks: [DiskState; 2]) -> (Status, usize) {
     restart_with_clock_offset(groups, disks, 0, Duration::ZERO)
 }
 
@@ -452,7 +452,7 @@ fn restart_with_clock_offset(
         cluster.wait_for_result(FIRST_EPOCH + 2).await;
         let groups = Vec::from_iter(groups.iter().map(|&group| &cluster.nodes[group]));
         groups.iter().for_each(|nodes| nodes[2].cut_power());
-        // The seals wait 10 s for three missing members, while the others are acknowledged.
+        // The seals wait 10 s for three missing members, while the others are certified.
         cluster.sleep_until_offset(-500).await;
         cluster.gateways[5..].iter().for_each(|gateway| gateway.cut_power());
         let voters = || groups.iter().flat_map(|nodes| nodes.iter().zip(disks));
@@ -484,24 +484,24 @@ fn restart_with_clock_offset(
 }
 
 #[test]
-fn groups_that_lose_acknowledged_submissions_fail_the_epoch() {
-    let outcome = restart_after_acknowledgements(&[GroupId::A, GroupId::B], [DiskState::Empty; 2]);
-    assert_eq!(outcome, (Status::Failed, 0), "acknowledged submissions were dropped");
+fn groups_that_lose_certified_submissions_fail_the_epoch() {
+    let outcome = restart_after_certificates(&[GroupId::A, GroupId::B], [DiskState::Empty; 2]);
+    assert_eq!(outcome, (Status::Failed, 0), "certified submissions were dropped");
 }
 
 #[test]
-fn groups_that_roll_back_acknowledged_submissions_fail_the_epoch() {
+fn groups_that_roll_back_certified_submissions_fail_the_epoch() {
     for groups in [&GroupSet::THREE[..2], &GroupSet::THREE] {
         for disks in [[DiskState::Old; 2], [DiskState::Old, DiskState::Empty]] {
-            let outcome = restart_after_acknowledgements(groups, disks);
-            let message = format!("{groups:?} with {disks:?} dropped acknowledged submissions");
+            let outcome = restart_after_certificates(groups, disks);
+            let message = format!("{groups:?} with {disks:?} dropped certified submissions");
             assert_eq!(outcome, (Status::Failed, 0), "{message}");
         }
     }
 }
 
 #[test]
-fn clocks_that_are_behind_hide_no_loss_of_acknowledged_submissions() {
+fn clocks_that_are_behind_hide_no_loss_of_certified_submissions() {
     for disks in [[DiskState::Old; 2], [DiskState::Empty; 2]] {
         for (offset_millis, lead_seconds) in [(-60_000, 3), (-3_600_000, 5), (-2_500, 4)] {
             let lead = Duration::from_secs(lead_seconds);
@@ -553,10 +553,12 @@ fn group_that_once_started_with_clocks_ahead_returns_from_empty_or_old_disks() {
 }
 
 #[test]
-fn restart_fails_no_epoch_if_a_complete_seal_shows_that_nothing_is_lost() {
-    for (group_count, disk) in [(2, DiskState::Intact), (1, DiskState::Old)] {
-        let outcome = restart_after_acknowledgements(&GroupSet::THREE[..group_count], [disk; 2]);
-        assert_eq!(outcome, (Status::Published, 5), "{group_count} groups with {disk:?} disks");
+fn restart_before_the_manifest_fails_the_epoch_only_if_two_groups_are_fenced() {
+    for (group_count, disk, expected) in
+        [(2, DiskState::Intact, (Status::Failed, 0)), (1, DiskState::Old, (Status::Published, 5))]
+    {
+        let outcome = restart_after_certificates(&GroupSet::THREE[..group_count], [disk; 2]);
+        assert_eq!(outcome, expected, "{group_count} groups with {disk:?} disks");
     }
 }
 

@@ -46,13 +46,14 @@ pub struct LedgerRefill {
 }
 
 impl LedgerRefill {
-    /// Returns the first epoch about whose outcome the group may sign statements.
+    /// Returns the first epoch about whose outcome the group may sign statements. During the refill
+    /// there is none: the group may lack a version with new keys, and a certificate with an outdated key
+    /// would stay in its log.
     pub fn get_min_outcome_epoch(&self, context: &NodeContext) -> Epoch {
         let fence = *context.replica.get_state().get_fence();
-        let next_epoch = context.ledger.get_head().next_epoch;
         match *self.completed_fence.lock() == fence {
-            true => next_epoch,
-            false => next_epoch.max(fence.find_end_epoch().unwrap_or(Epoch(u64::MAX))),
+            true => context.ledger.get_head().next_epoch,
+            false => Epoch(u64::MAX),
         }
     }
 

@@ -34,8 +34,7 @@ pub async fn send_statement_sets(
         let mut unconfirmed_count = recipients.len();
         for peer in recipients {
             let mut set = set.clone();
-            let next_epoch = receipts.get(&peer).map(|receipt| receipt.next_epoch);
-            set.last_entry.take_if(|entry| Some(entry.epoch) < next_epoch);
+            receipts.get(&peer).into_iter().for_each(|receipt| set.omit_known_parts(receipt));
             calls.push(async move {
                 let response = context.client.call_rpc(&peer, &set, STATEMENT_TIMEOUT).await;
                 if let Ok(StatementReceipt { conflicting_generation: Some(known), .. }) = response {
@@ -92,7 +91,7 @@ pub async fn receive_statement_set(
         party => return Err(CallError::Unauthorized(format!("{party} is not another group"))),
     };
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
-    receive_certificates(&context, &store, &set).await?;
+    receive_certificates(&context, &store, &set).await;
     let mut received = Ok(());
     store.send_modify(|store| {
         received = store.receive_statement_set(sender, &set, &state, &consortium);
@@ -102,31 +101,33 @@ pub async fn receive_statement_set(
         .map_err(CallError::from_invalid_request)?;
     let status = context.replica.get_status();
     Ok(StatementReceipt {
-        next_epoch: state.get_head().next_epoch,
         leader_address: status.get_leader_node().map(|leader| leader.address.clone()),
         conflicting_generation: store.borrow().find_conflicting_generation(
             sender,
             &set.roster,
             &state,
         ),
+        ..StatementReceipt::from_state(&state)
     })
 }
 
 /// Keeps the acceptance certificates of `set` that are new to this node, up to the first invalid one.
+/// That may have a key of another configuration version, so the statements still count.
 async fn receive_certificates(
     context: &NodeContext,
     store: &watch::Sender<StatementStore>,
     set: &StatementSet,
-) -> Result<(), CallError> {
+) {
     let state = context.replica.get_state();
     let certificates = store.borrow().select_new_certificates(&set.certificates, &state);
     for certificate in certificates {
-        context.verify_certificate(certificate.clone()).await?;
+        if let Err(error) = context.verify_certificate(certificate.clone()).await {
+            return tracing::debug!(%error, "another group has sent an invalid certificate");
+        }
         // The statements that follow wake the leader.
         store.send_if_modified(|store| {
             store.insert_certificate(certificate);
             false
         });
     }
-    Ok(())
 }

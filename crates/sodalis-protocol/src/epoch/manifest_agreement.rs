@@ -9,7 +9,7 @@ use crate::agreement::{
     AgreementRecord, Instance, Prepare, SignedPhase, Subject, ValidValue, Value, ValueRules,
 };
 use crate::ledger::{Contribution, Manifest};
-use crate::{Digest, Epoch, GroupSet};
+use crate::{Digest, Epoch, GroupId, GroupSet};
 
 impl Planner<'_> {
     /// Adds the records that lead from the close of `epoch` to the start of its evaluation.
@@ -60,6 +60,14 @@ impl Planner<'_> {
         self.list_fenced_others(epoch).len() + usize::from(is_own_fence_confirmed)
             >= self.consortium.get_configuration(epoch).get_quorums().one_honest
             && self.list_other_groups(epoch).into_iter().all(has_reported)
+    }
+
+    /// Returns the submissions that `group` has sealed. It does not send a content that this group has.
+    pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Arc<Manifest>> {
+        let hash = self.store.get_statements(epoch, group).find_seal_hash()?;
+        let own =
+            self.state.get_open_epochs().get(&epoch).and_then(|open| open.manifests.get(&hash));
+        own.or_else(|| self.store.find_manifest(epoch, hash))
     }
 
     fn list_fenced_others(&self, epoch: Epoch) -> GroupSet {

@@ -181,9 +181,7 @@ impl Planner<'_> {
 
     fn is_sealed_by_all_others(&self, epoch: Epoch, member: &Name) -> bool {
         self.list_other_groups(epoch).into_iter().all(|group| {
-            self.store
-                .find_seal(epoch, group)
-                .is_some_and(|it| it.contributors.contains_key(member))
+            self.find_seal(epoch, group).is_some_and(|it| it.contributors.contains_key(member))
         })
     }
 }

@@ -7,7 +7,7 @@ use super::{EpochState, EpochStatements, LocalVote, Planner, StatementSet};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{Instance, Subject, Value};
 use crate::ledger::{Decision, EntryApproval, Vote};
-use crate::{Epoch, GroupId, SignatureError, StatementSigning};
+use crate::{Digest, Epoch, GroupId, SignatureError, StatementSigning};
 
 /// Signs an epoch again only after its state has changed.
 #[derive(Default)]
@@ -18,6 +18,8 @@ pub struct StatementSigner {
 #[derive(PartialEq)]
 struct SigningInput {
     open: Arc<EpochState>,
+    /// Another version may have other keys.
+    configuration_hash: Digest,
     signs_manifest: bool,
     signs_outcome: bool,
 }
@@ -40,6 +42,7 @@ impl StatementSigner {
         for (&epoch, open) in state.get_open_epochs() {
             let input = SigningInput {
                 open: open.clone(),
+                configuration_hash: planner.consortium.get_configuration_hash(epoch),
                 signs_manifest: !planner.is_fenced(epoch),
                 signs_outcome: epoch >= planner.min_outcome_epoch,
             };
@@ -61,22 +64,25 @@ impl StatementSigner {
 fn sign_epoch(
     group: GroupId,
     epoch: Epoch,
-    SigningInput { open, signs_manifest, signs_outcome }: &SigningInput,
+    SigningInput { open, configuration_hash, signs_manifest, signs_outcome }: &SigningInput,
     keys: &impl StatementSigning,
 ) -> Result<EpochStatements, SignatureError> {
     let sign_instance = |subject| {
         open.get_agreement(subject).sign_statements(Instance { epoch, subject }, group, keys)
     };
     let mut statements = EpochStatements::default();
-    if *signs_manifest {
-        statements.manifest = sign_instance(Subject::Manifest)?;
+    // The certificates of a replaced version may not verify, and would invalidate the other statements.
+    if open.manifests.values().all(|manifest| manifest.configuration_hash == *configuration_hash) {
+        if *signs_manifest {
+            statements.manifest = sign_instance(Subject::Manifest)?;
+        }
+        // A fenced group still relays a decision, which needs no new signature.
+        statements.manifest.decision.clone_from(&open.manifest_agreement.decision);
+        statements.manifests = (open.manifest_agreement.list_values().into_iter())
+            .filter_map(Value::get_manifest_hash)
+            .filter_map(|hash| Some((hash, open.manifests.get(&hash)?.clone())))
+            .collect();
     }
-    // A fenced group still relays a decision, which needs no new signature.
-    statements.manifest.decision.clone_from(&open.manifest_agreement.decision);
-    statements.manifests = (open.manifest_agreement.list_values().into_iter())
-        .filter_map(Value::get_manifest_hash)
-        .filter_map(|hash| Some((hash, open.manifests.get(&hash)?.clone())))
-        .collect();
     if *signs_outcome {
         let decision = match open.vote {
             Some(LocalVote::Abort(reason)) => Some(Decision::Abort(reason)),
@@ -103,7 +109,7 @@ fn list_disputed_certificates(
     statements: &EpochStatements,
 ) -> Vec<Arc<AcceptanceCertificate>> {
     let others = planner.list_other_groups(epoch).into_iter();
-    let other_seals = others.filter_map(|group| planner.store.find_seal(epoch, group));
+    let other_seals = others.filter_map(|group| planner.find_seal(epoch, group));
     let mut manifests = Vec::from_iter(statements.manifests.values().chain(other_seals));
     manifests.dedup();
     if open.decided_manifest_hash.is_some() || manifests.len() < 2 {

@@ -57,14 +57,17 @@ impl StatementStore {
         {
             self.entries.insert(entry.epoch, entry.clone());
         }
+        // Nor does one epoch with an unknown key invalidate the others.
+        let mut result = Ok(());
         for (&epoch, statements) in statement_set.epochs.range(state.get_window()) {
             let known = self.get_statements(epoch, sender);
             if *known != **statements {
-                statements.verify_signatures(known, sender, epoch, consortium)?;
-                self.insert_statements(sender, epoch, statements);
+                let verified = statements.verify_signatures(known, sender, epoch, consortium);
+                result = result
+                    .and(verified.map(|()| self.insert_statements(sender, epoch, statements)));
             }
         }
-        Ok(())
+        result
     }
 
     /// Returns those of `certificates` that are for distinct submissions of which neither this store
@@ -154,7 +157,7 @@ impl StatementStore {
         self.statements.iter().map(|(epoch, statements)| (*epoch, statements))
     }
 
-    fn get_statements(&self, epoch: Epoch, group: GroupId) -> &EpochStatements {
+    pub(super) fn get_statements(&self, epoch: Epoch, group: GroupId) -> &EpochStatements {
         self.statements.get(&epoch).map_or(&NO_STATEMENTS, |known| &known[group])
     }
 
@@ -173,10 +176,6 @@ impl StatementStore {
 
     pub(super) fn find_entry(&self, epoch: Epoch) -> Option<&Entry> {
         self.entries.get(&epoch)
-    }
-
-    pub(super) fn find_seal(&self, epoch: Epoch, group: GroupId) -> Option<&Arc<Manifest>> {
-        self.get_statements(epoch, group).find_seal()
     }
 
     pub(super) fn find_manifest(&self, epoch: Epoch, hash: Digest) -> Option<&Arc<Manifest>> {

@@ -1,11 +1,11 @@
 //! What one group tells the others: signed statements about its committed state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EPOCH_WINDOW, Roster};
+use super::{EPOCH_WINDOW, GroupState, Roster};
 use crate::acceptance::{AcceptanceCertificate, CertificateError};
 use crate::agreement::{Instance, InstanceStatements, Subject};
 use crate::config::MAX_MEMBER_COUNT;
@@ -46,6 +46,7 @@ pub struct StatementSet {
 impl Rpc for StatementSet {
     const METHOD: &'static str = "group.statements.v2";
     const ACCESS: Access = Access::Groups;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 128 << 10;
     type Response = StatementReceipt;
 }
 
@@ -54,9 +55,24 @@ impl Rpc for StatementSet {
 pub struct StatementReceipt {
     /// The first epoch that is not final at the receiver.
     pub next_epoch: Epoch,
+    /// The hashes of the manifests in the receiver's log.
+    pub known_manifests: BTreeSet<Digest>,
     pub leader_address: Option<String>,
     /// The generation of another roster of the sender, which the receiver keeps instead of this one.
     pub conflicting_generation: Option<u64>,
+}
+
+impl StatementReceipt {
+    /// Returns a receipt that names no leader and no conflict.
+    pub fn from_state(state: &GroupState) -> Self {
+        let manifests = state.get_open_epochs().values().flat_map(|open| open.manifests.keys());
+        Self {
+            next_epoch: state.get_head().next_epoch,
+            known_manifests: manifests.copied().collect(),
+            leader_address: None,
+            conflicting_generation: None,
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -76,6 +92,16 @@ pub enum StatementError {
 }
 
 impl StatementSet {
+    /// Removes the large parts that the sender of `receipt` has already.
+    pub fn omit_known_parts(&mut self, receipt: &StatementReceipt) {
+        self.last_entry.take_if(|entry| entry.epoch < receipt.next_epoch);
+        for statements in self.epochs.values_mut().filter(|it| !it.manifests.is_empty()) {
+            Arc::make_mut(statements)
+                .manifests
+                .retain(|hash, _| !receipt.known_manifests.contains(hash));
+        }
+    }
+
     pub(super) fn check_limits(&self, consortium: &Consortium) -> Result<(), StatementError> {
         if !self.roster.is_well_formed() || self.epochs.len() as u64 > EPOCH_WINDOW {
             return Err(StatementError::Oversized);
@@ -98,7 +124,11 @@ impl EpochStatements {
 
     /// Returns the submissions that the group has sealed, unless it no longer sends them.
     pub fn find_seal(&self) -> Option<&Arc<Manifest>> {
-        self.manifests.get(&self.manifest.input.as_ref()?.phase.0.get_manifest_hash()?)
+        self.manifests.get(&self.find_seal_hash()?)
+    }
+
+    pub(super) fn find_seal_hash(&self) -> Option<Digest> {
+        self.manifest.input.as_ref()?.phase.0.get_manifest_hash()
     }
 
     /// Checks that these are statements of `sender` about `epoch`. The parts that equal those of

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    EvaluationQueue, GroupState, Planner, Record, StatementError, StatementSet, StatementSigner,
-    StatementStore, ViewTimers,
+    EvaluationQueue, GroupState, Planner, Record, StatementError, StatementReceipt, StatementSet,
+    StatementSigner, StatementStore, ViewTimers,
 };
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::encode_value;
@@ -162,7 +162,11 @@ pub fn exchange_statement_sets(
             for (sender, statement_set) in &statement_sets {
                 match *sender == group.id {
                     true => group.store.insert_own_statement_set(*sender, statement_set),
-                    false => group.receive_statement_set(*sender, statement_set).unwrap(),
+                    false => {
+                        let mut statement_set = statement_set.clone();
+                        statement_set.omit_known_parts(&StatementReceipt::from_state(&group.state));
+                        group.receive_statement_set(*sender, &statement_set).unwrap();
+                    }
                 }
             }
             byte_count += group.apply_planned_records(unix_millis);

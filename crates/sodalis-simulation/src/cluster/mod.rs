@@ -3,6 +3,7 @@
 mod checkers;
 mod collection;
 pub mod configuration_change;
+pub mod faulty_group;
 pub mod group_faults;
 mod history;
 pub mod large_groups;

@@ -21,7 +21,7 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use sodalis_net::Caller;
+use sodalis_net::{Caller, Message};
 use sodalis_protocol::{GroupSet, Name, Party};
 use tokio::runtime::{Builder, RngSeed};
 use tokio::sync::watch;
@@ -30,8 +30,8 @@ use tokio::time::Instant;
 pub use capacity::Capacity;
 pub use disk::FileSystem;
 pub use machine::{Conditions, Machine, Process};
-pub use network::Exchange;
 pub(crate) use network::FRAME_METHOD;
+pub use network::{Envelope, Exchange, alter_body};
 
 /// The true time at the start of every run.
 pub const START_UNIX_MILLIS: u64 = 1_800_000_000_000;
@@ -55,6 +55,7 @@ struct LinkState {
     loss_probability: f64,
 }
 
+type Interceptor = Box<dyn Fn(&Envelope, &mut Message) -> Duration + Send + Sync>;
 type Observer = Box<dyn Fn(&Exchange) + Send + Sync>;
 
 #[derive(Clone)]
@@ -71,6 +72,7 @@ struct WorldState {
     traffic: Mutex<TrafficLog>,
     announcements: Mutex<message_size::AnnouncementLog>,
     observer: Mutex<Option<Observer>>,
+    interceptor: Mutex<Option<Interceptor>>,
     trace: Mutex<DefaultHasher>,
     report: Mutex<RunReport>,
 }
@@ -109,6 +111,7 @@ pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport
             traffic: Mutex::default(),
             announcements: Mutex::default(),
             observer: Mutex::default(),
+            interceptor: Mutex::default(),
             trace: Mutex::default(),
             report: Mutex::new(RunReport { seed, ..RunReport::default() }),
         }));
@@ -287,6 +290,23 @@ impl World {
     /// Calls `observer` for every answered request.
     pub fn set_observer(&self, observer: impl Fn(&Exchange) + Send + Sync + 'static) {
         *self.0.observer.lock() = Some(Box::new(observer));
+    }
+
+    /// Lets `interceptor` change every message before it leaves, and return how long it is held back.
+    /// The observer sees the original.
+    pub fn set_interceptor(
+        &self,
+        interceptor: impl Fn(&Envelope, &mut Message) -> Duration + Send + Sync + 'static,
+    ) {
+        *self.0.interceptor.lock() = Some(Box::new(interceptor));
+    }
+
+    async fn intercept_message(&self, envelope: Envelope<'_>, mut message: Message) -> Message {
+        let delay = self.0.interceptor.lock().as_ref().map(|it| it(&envelope, &mut message));
+        if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+            tokio::time::sleep(delay).await;
+        }
+        message
     }
 
     fn observe_exchange(&self, exchange: &Exchange) {

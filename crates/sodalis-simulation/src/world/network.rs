@@ -5,10 +5,12 @@ use std::future::pending;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use sodalis_net::paths::{Links, PROBE_PADDING_LENGTH, PathSelector, Route};
 use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
 use sodalis_net::{CallError, ConnectionFailure, Message, Peer, Request, Transport};
-use sodalis_protocol::rpc::Lane;
+use sodalis_protocol::rpc::{Lane, decode_value, encode_value};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Duration, Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -29,6 +31,24 @@ pub struct Exchange<'a> {
     pub method: &'static str,
     pub request: &'a Message,
     pub response: &'a Result<Message, CallError>,
+}
+
+/// Describes a request, or a successful response, that is about to leave its sender.
+pub struct Envelope<'a> {
+    pub sender: &'a Machine,
+    pub recipient: &'a Machine,
+    pub method: &'static str,
+    pub is_response: bool,
+}
+
+/// Applies `alter` to the body of `message`, which must encode a `T`.
+pub fn alter_body<T: Serialize + DeserializeOwned>(
+    message: &mut Message,
+    alter: impl FnOnce(&mut T),
+) {
+    let mut value = decode_value(&message.body).expect("the body has the type of its method");
+    alter(&mut value);
+    message.body = encode_value(&value).into();
 }
 
 #[async_trait::async_trait]
@@ -235,7 +255,7 @@ impl Connection {
 
     async fn run_call(
         self: Arc<Self>,
-        Request { method, message: request, deadline, .. }: Request,
+        Request { method, message: original, deadline, .. }: Request,
         cancellation: CancellationToken,
     ) -> Result<Result<Message, CallError>, Failure> {
         let (client, server, hops) = (self.get_client(), self.get_server(), &self.directions[0].0);
@@ -246,6 +266,8 @@ impl Connection {
         {
             cancellation.cancelled().await;
         }
+        let envelope = Envelope { sender: client, recipient: server, method, is_response: false };
+        let request = client.world.intercept_message(envelope, original.clone()).await;
         let timeout = deadline - Instant::now();
         self.transfer_message(0, method, &request, &cancellation).await?;
         let process = self.find_server_process().ok_or(Failure::Reset)?;
@@ -279,8 +301,13 @@ impl Connection {
             self.directions[1].0.wait_for_arrival(Departure::Complete).await?;
             return Err(Failure::Reset);
         };
-        let exchange = Exchange { client, server, method, request: &request, response: &response };
+        let exchange = Exchange { client, server, method, request: &original, response: &response };
         server.world.observe_exchange(&exchange);
+        let envelope = Envelope { sender: server, recipient: client, method, is_response: true };
+        let response = match response {
+            Ok(message) => Ok(server.world.intercept_message(envelope, message).await),
+            error => error,
+        };
         let message = response.clone().unwrap_or_default();
         self.transfer_message(1, method, &message, &cancellation).await?;
         *self.last_frame_time.lock() = Instant::now();
