@@ -10,7 +10,7 @@ cd "$(dirname "$0")/../../.."
 declare -A CASES=(
     [unsynced-shares]="Durability power-loss"
     [unsynced-log]="Durability power-loss"
-    [second-seal]="Durability stragglers"
+    [late-receipt]="Durability stragglers"
     [double-count]="Threshold leaders"
     [stale-vote]="Threshold late-slot,late-slot"
     [skipped-epoch]="Order leaders,leaders"

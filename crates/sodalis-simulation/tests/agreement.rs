@@ -59,7 +59,7 @@ fn fenced_groups_publish_the_manifest_that_was_decided_before_their_restart() {
                 DeliverMessages::METHOD => Duration::from_secs(60),
                 _ => Duration::ZERO,
             });
-            tokio::time::sleep(Duration::from_millis(13_500)).await;
+            tokio::time::sleep(Duration::from_millis(14_500)).await;
             for gateway in &cluster.gateways {
                 gateway.cut_power();
             }

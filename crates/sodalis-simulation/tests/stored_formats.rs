@@ -1,7 +1,8 @@
 //! A cluster resumes from the data directories that each release wrote. See `fixtures/README.md`.
 //!
-//! The disks were copied during an open epoch: four submissions are in share files and Raft logs,
-//! and the fifth is only in its gateway's outbox. Virtual time keeps the fixtures from expiring.
+//! The disks were copied during an open epoch, whose submissions are in share files and Raft logs. The
+//! last one is still in its gateway's outbox. From 0.4.0 on, that epoch has a decided manifest. Virtual
+//! time keeps the fixtures from expiring.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -12,9 +13,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
+use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_host::Disk;
 use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId};
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
@@ -26,8 +29,8 @@ use tokio::time::sleep;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 /// The time from the open epoch's close to the copy of the disks. Nodes write shares only
-/// `STALLED_SEAL_DELAY` after the last upload.
-const COPY_OFFSET_MILLIS: u64 = 1_800;
+/// `STALLED_EVALUATION_DELAY` after the last upload.
+const COPY_OFFSET_MILLIS: u64 = 4_500;
 /// Enough epochs for each group to take a Raft snapshot and purge its log.
 const HISTORY_DURATION: Duration = Duration::from_secs(1_200);
 const COMPRESSION_LEVEL: i32 = 19;
@@ -161,8 +164,15 @@ async fn record_cluster(world: &World, directory: &Path) {
 
     cluster.sleep_until_offset(-100).await;
     let open_epoch = cluster.get_current_epoch();
-    let isolation = Duration::from_millis(100 + COPY_OFFSET_MILLIS);
+    // The epoch stays open without its gates, and the outbox stays full without its receipts.
+    world.set_interceptor(|envelope, _| match envelope.method {
+        DeliverMessages::METHOD => Duration::from_secs(60),
+        _ => Duration::ZERO,
+    });
+    cluster.sleep_until_offset(1_000).await;
+    let isolation = Duration::from_millis(COPY_OFFSET_MILLIS - 1_000);
     Fault::Isolation.inject_into(last_gateway, isolation).await;
+    world.set_interceptor(|_, _| Duration::ZERO);
     let nodes = cluster.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);
     write_disks(nodes.chain([last_gateway]), &directory.join("disks.tar.zst"));
 

@@ -11,3 +11,4 @@ mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;
+mod upgrade;
