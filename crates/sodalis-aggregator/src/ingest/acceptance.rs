@@ -33,7 +33,7 @@ const EARLY_CHECK_INTERVAL_FACTOR: u32 = 5;
 pub enum Phase {
     #[default]
     Receiving,
-    /// Every shard has arrived, and the `Accept` is committed. After the manifest it accepts nothing.
+    /// Every shard has arrived, and the `Accept` is committed unless the manifest was decided first.
     Committed,
     /// Every shard also has its durable copies.
     Durable,
@@ -93,10 +93,9 @@ impl AcceptanceTask {
         timer.finish_stage("check");
         let submission_id = self.submission_id;
         self.wait_for_close().await;
-        let is_timely = context.is_before_seal_deadline(epoch);
-        let record = Record::Accept { epoch, member: member.clone(), submission_id, is_timely };
+        let record = Record::Accept { epoch, member: member.clone(), submission_id };
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        while (is_timely || context.replica.get_state().is_accepting(epoch))
+        while context.replica.get_state().is_accepting(epoch)
             && context.commit_record(record.clone()).await.is_err()
         {
             backoff.wait_before_retry().await;

@@ -37,8 +37,7 @@ impl Ingest {
         }
         let (context, state) = (&self.context, self.context.get_current_state()?);
         let id = header.compute_digest(&context.get_consortium());
-        let first_phase = has_shares.then_some(Phase::Receiving);
-        if let Some(answer) = self.find_answer(&state, &header, id, first_phase) {
+        if let Some(answer) = self.find_answer(&state, &header, id, Phase::Receiving) {
             return self.create_response(&header, id, answer);
         }
         context.check_freshness()?;
@@ -54,7 +53,7 @@ impl Ingest {
             |state: &GroupState| state.is_certified(header.epoch, &header.member, id);
         if let Some(certificate) = certificate
             && !is_certified(&state)
-            && state.is_accepting(header.epoch)
+            && (state.is_accepting(header.epoch) || self.can_restore_wait(&state, &header))
         {
             self.check_epoch_window(&state, header.epoch)?;
             self.commit_certificate(&header, id, certificate).await?;
@@ -69,14 +68,18 @@ impl Ingest {
         let mut expiry = std::pin::pin!(sleep(wait_duration));
         loop {
             let (phase, state) = (*phases.borrow_and_update(), context.replica.get_state());
-            if let Some(answer) = self.find_answer(&state, &header, id, has_shares.then_some(phase))
-            {
+            if let Some(answer) = self.find_answer(&state, &header, id, phase) {
                 return self.create_response(&header, id, answer);
             }
             let roster = state.get_roster(context.group);
             let roster = (roster.generation > roster_generation).then(|| roster.clone());
-            let has_new_acceptance =
-                !has_acceptance && state.is_accepted(header.epoch, &header.member, id);
+            // After the decision, an acceptance needs no record, because it can affect no manifest.
+            let is_accepted = state.is_accepted(header.epoch, &header.member, id)
+                || phase >= Phase::Committed
+                    && !state.is_accepting(header.epoch)
+                    && !state.get_fence().covers(header.epoch)
+                    && self.can_restore_wait(&state, &header);
+            let has_new_acceptance = is_accepted && !has_acceptance;
             if roster.is_some() || expiry.is_elapsed() || has_new_acceptance {
                 return Ok(SubmitResponse::Pending {
                     acceptance: has_new_acceptance
@@ -94,6 +97,13 @@ impl Ingest {
                 Ok(()) = phases.changed() => {}
             }
         }
+    }
+
+    /// Returns whether a certificate that arrives now makes the group wait for the member in the next
+    /// epoch. That is how a straggler returns, although the groups have decided this epoch without it.
+    fn can_restore_wait(&self, state: &GroupState, header: &SubmissionHeader) -> bool {
+        self.context.is_before_seal_deadline(header.epoch)
+            && !state.has_timely_upload(header.epoch, &header.member)
     }
 
     /// Only this node verifies `certificate`. The rest of the group trusts the log.
@@ -156,18 +166,18 @@ impl Ingest {
     }
 
     /// A contributor gets its receipt only once the loss of any one node cannot lose the submission:
-    /// its shards, or the final result, have their durable copies. There is no `phase` without an upload.
+    /// its shards, or the final result, have their durable copies.
     fn find_answer(
         &self,
         state: &GroupState,
         header: &SubmissionHeader,
         id: Digest,
-        phase: Option<Phase>,
+        phase: Phase,
     ) -> Option<Answer> {
         let (context, epoch) = (&self.context, header.epoch);
         match (state.find_verdict(epoch, &header.member, id), state.get_final_epochs().get(&epoch))
         {
-            (Some(Verdict::Accepted), None) if phase != Some(Phase::Durable) => None,
+            (Some(Verdict::Accepted), None) if phase < Phase::Durable => None,
             (Some(Verdict::Accepted), Some(last)) if last.lacks_body => {
                 let timing = context.get_consortium().get_configuration(epoch).timing;
                 let elapsed = context.compute_time_since_close(epoch).ok()?;
@@ -175,8 +185,8 @@ impl Ingest {
                     .then_some(Answer::Expired)
             }
             (Some(Verdict::Accepted), _) => Some(Answer::Receipt(Verdict::Accepted)),
-            // The refusal would end an upload whose completion restores the wait for its member.
-            _ if phase == Some(Phase::Receiving) && context.is_before_seal_deadline(epoch) => None,
+            // A refusal would end the upload.
+            _ if self.can_restore_wait(state, header) => None,
             (Some(refusal), _) => Some(Answer::Receipt(refusal)),
             (None, _) => state.are_shares_obsolete(epoch).then_some(Answer::Expired),
         }

@@ -24,9 +24,8 @@ impl Planner<'_> {
             return;
         }
         let can_seal = !open.is_sealed && !open.is_legacy && !self.is_fenced(epoch);
-        if can_seal && self.is_seal_due(epoch, &open) {
-            let configuration_hash = self.consortium.get_configuration_hash(epoch);
-            plan.add_record(Record::Seal { epoch, configuration_hash });
+        if can_seal && let Some(seal) = self.plan_seal(epoch, &open) {
+            plan.add_record(seal);
         }
         if open.decided_manifest_hash.is_some()
             && open.manifest.is_none()

@@ -107,12 +107,17 @@ impl EpochState {
         hash
     }
 
-    pub(super) fn seal_submissions(&mut self, epoch: Epoch, configuration_hash: Digest) {
+    pub(super) fn seal_submissions(&mut self, vouched: &Manifest) {
         if !self.is_sealed {
-            let seal =
-                Manifest::from_contributions(epoch, configuration_hash, self.list_certified());
+            let contributions = self.list_certified().chain(vouched.list_contributions());
+            let seal = Manifest::from_contributions(
+                vouched.epoch,
+                vouched.configuration_hash,
+                contributions,
+            );
+            self.participation.add_contributors(&seal);
             self.manifest_agreement.input = Some(Value::Manifest(self.add_manifest(seal.into())));
-            (self.is_sealed, self.participation.is_complete) = (true, true);
+            self.is_sealed = true;
         }
     }
 

@@ -17,15 +17,14 @@ use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
 /// verified all signatures in it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record {
-    /// The group has the shares, and signs an acceptance for a member's first id. If the upload
-    /// `is_timely`, that is within `seal_deadline_ms`, the group waits for `member` in the next epoch.
+    /// The group has the shares, and signs an acceptance for a member's first id.
     Accept {
         epoch: Epoch,
         member: Name,
         submission_id: Digest,
-        is_timely: bool,
     },
-    /// Adds a submission to the group's seal, unless the group has sealed.
+    /// Adds a submission to the group's seal, unless the group has sealed. If the certificate
+    /// `is_timely`, that is within `seal_deadline_ms`, the group waits for its member in the next epoch.
     Certify {
         certificate: Arc<AcceptanceCertificate>,
         is_timely: bool,
@@ -40,11 +39,9 @@ pub enum Record {
         epoch: Epoch,
         member: Name,
     },
-    /// Makes the certified submissions the group's input to the agreement on the manifest.
-    Seal {
-        epoch: Epoch,
-        configuration_hash: Digest,
-    },
+    /// Fixes the group's input to the agreement on the manifest. That has the certified submissions, and
+    /// those of this manifest, which two other groups have sealed.
+    Seal(Manifest),
     /// Supplies a manifest that a later `Agree` names by its hash.
     AddManifest(Arc<Manifest>),
     /// Supplies the votes that the entry of `epoch` cites if it fails.
@@ -109,7 +106,7 @@ impl Record {
             | Self::Certify { .. }
             | Self::Announce { .. }
             | Self::Abstain { .. }
-            | Self::Seal { .. }
+            | Self::Seal(_)
             | Self::AddManifest(_)
             | Self::AddFailureVotes { .. }
             | Self::Compact { .. } => false,

@@ -1,13 +1,13 @@
 //! When a group stops waiting for submissions. See `journal/stragglers.md`.
 //!
 //! Every input is from the group's own log, so no other group can shorten the wait for a member.
-//! The exception is a member that all other groups have sealed, which is in every valid manifest.
+//! The exception is a member that two other groups have sealed, which this group's seal then lists too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, GroupState, Planner};
+use super::{EpochState, GroupState, Planner, Record};
 use crate::config::ClockKind;
 use crate::ledger::Manifest;
 use crate::rpc::{Access, Rpc};
@@ -17,8 +17,8 @@ use crate::{Consortium, Epoch, Gap, GroupId, Name, Party, Signed, Statement};
 const STRAGGLER_MISS_COUNT: usize = 2;
 /// A new leader waits for `seal_deadline_ms` divided by this, while nodes repeat their `Accept`s.
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
-/// How long past `seal_deadline_ms` a group waits for the certificate of an upload that it has
-/// accepted. If a faulty group withholds its acceptance, the gateway must first upload to the spare.
+/// How long past `seal_deadline_ms` one of four groups waits for the certificate of an upload that it
+/// has accepted. If a faulty group withholds its acceptance, the gateway must first upload to the spare.
 const CERTIFICATE_TIMEOUT_MILLIS: u64 = 2_000;
 
 /// A member's statement that it will not submit for `epoch`. It never removes a submission.
@@ -56,7 +56,7 @@ impl Rpc for Abstain {
 pub struct Participation {
     pub announced: BTreeSet<Name>,
     pub abstained: BTreeSet<Name>,
-    /// The members in the group's seal or in the decided manifest, and those whose upload or
+    /// The members in the group's seal or in the decided manifest, and those whose
     /// certificate arrived within `seal_deadline_ms`.
     pub uploaded: BTreeSet<Name>,
     /// Whether the wait for members ended in the group's own seal or in a decided manifest. An abort,
@@ -65,8 +65,8 @@ pub struct Participation {
 }
 
 impl Participation {
-    pub(super) fn add_contributors(&mut self, decided: &Manifest) {
-        self.uploaded.extend(decided.contributors.keys().cloned());
+    pub(super) fn add_contributors(&mut self, manifest: &Manifest) {
+        self.uploaded.extend(manifest.contributors.keys().cloned());
         self.is_complete = true;
     }
 }
@@ -78,7 +78,7 @@ fn get_tolerated_count(member_count: usize) -> usize {
 }
 
 impl GroupState {
-    fn has_timely_upload(&self, epoch: Epoch, member: &Name) -> bool {
+    pub fn has_timely_upload(&self, epoch: Epoch, member: &Name) -> bool {
         self.find_participation(epoch).is_some_and(|known| known.uploaded.contains(member))
     }
 
@@ -129,8 +129,26 @@ impl GroupState {
 }
 
 impl Planner<'_> {
-    /// Returns whether the group stops waiting for the members of the closed `epoch`.
-    pub(super) fn is_seal_due(&self, epoch: Epoch, open: &EpochState) -> bool {
+    /// Returns the record that seals the closed `epoch`, if it is due.
+    ///
+    /// Of two groups that have sealed a submission, one is honest and has verified its certificate. So
+    /// this group need not wait for a gateway that cannot reach it, and its seal can equal theirs.
+    pub(super) fn plan_seal(&self, epoch: Epoch, open: &EpochState) -> Option<Record> {
+        let configuration_hash = self.consortium.get_configuration_hash(epoch);
+        let seals = (self.list_other_groups(epoch).into_iter())
+            .filter_map(|group| self.find_seal(epoch, group))
+            .filter(|seal| seal.configuration_hash == configuration_hash);
+        let mut sealed = Vec::from_iter(seals.flat_map(|seal| seal.list_contributions()));
+        sealed.retain(|&(member, id, _)| !self.state.is_certified(epoch, member, id));
+        sealed.sort();
+        let quorum = self.consortium.get_configuration(epoch).get_quorums().one_honest;
+        let vouched =
+            sealed.chunk_by(PartialEq::eq).filter(|it| it.len() >= quorum).map(|it| it[0]);
+        let vouched = Manifest::from_contributions(epoch, configuration_hash, vouched);
+        self.is_seal_due(epoch, open, &vouched).then_some(Record::Seal(vouched))
+    }
+
+    fn is_seal_due(&self, epoch: Epoch, open: &EpochState, vouched: &Manifest) -> bool {
         // The previous seal decides who is expected. A fenced group makes none.
         let has_ended = |epoch: &Epoch| self.state.is_sealed(*epoch) || self.is_fenced(*epoch);
         let Some(previous) = epoch.get_previous().filter(has_ended) else {
@@ -138,14 +156,17 @@ impl Planner<'_> {
         };
         let configuration = self.consortium.get_configuration(epoch);
         let (timing, elapsed_ms) = (configuration.timing, self.get_millis_since_close(epoch));
-        let certified =
-            BTreeMap::from_iter(open.list_certified().map(|(name, _, gap)| (name, gap)));
+        let certified = BTreeMap::from_iter(
+            open.list_certified()
+                .chain(vouched.list_contributions())
+                .map(|(name, _, gap)| (name, gap)),
+        );
         if certified.len() == configuration.members.len()
             || elapsed_ms >= timing.max_seal_deadline_ms
         {
             return true;
         }
-        let missing = configuration.members.keys().filter(|&name| {
+        let mut missing = configuration.members.keys().filter(|&name| {
             !certified.contains_key(name)
                 && !open.participation.abstained.contains(name)
                 && self.state.is_expected(epoch, name)
@@ -173,15 +194,11 @@ impl Planner<'_> {
         {
             return false;
         }
-        let mut missing = missing.filter(|name| !self.is_sealed_by_all_others(epoch, name));
-        let awaits_certificate = elapsed_ms < timing.seal_deadline_ms + CERTIFICATE_TIMEOUT_MILLIS
-            && missing.clone().any(|name| open.accepted.contains_key(name));
+        let awaits_certificate = !self.needs_all_groups(epoch)
+            && elapsed_ms < timing.seal_deadline_ms + CERTIFICATE_TIMEOUT_MILLIS
+            && (missing.clone()).any(|name| {
+                open.accepted.contains_key(name) && !self.state.is_straggler(epoch, name)
+            });
         !awaits_certificate && missing.nth(tolerated_count).is_none()
-    }
-
-    fn is_sealed_by_all_others(&self, epoch: Epoch, member: &Name) -> bool {
-        self.list_other_groups(epoch).into_iter().all(|group| {
-            self.find_seal(epoch, group).is_some_and(|it| it.contributors.contains_key(member))
-        })
     }
 }

@@ -55,10 +55,7 @@ impl GroupState {
     /// Applies a committed record. Depends on nothing but the state and the record.
     pub fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Accept { epoch, member, submission_id, is_timely } => {
-                if is_timely {
-                    self.record_timely_upload(epoch, member.clone());
-                }
+            Record::Accept { epoch, member, submission_id } => {
                 if self.is_accepting(epoch) {
                     self.update_epoch(epoch, |open| {
                         open.accepted.entry(member).or_insert(submission_id);
@@ -83,8 +80,8 @@ impl GroupState {
                     participation.abstained.insert(member);
                 })
             }
-            Record::Seal { epoch, configuration_hash } => {
-                self.update_epoch(epoch, |open| open.seal_submissions(epoch, configuration_hash));
+            Record::Seal(vouched) => {
+                self.update_epoch(vouched.epoch, |open| open.seal_submissions(&vouched))
             }
             Record::AddManifest(manifest) => self.update_epoch(manifest.epoch, |open| {
                 open.add_manifest(manifest);

@@ -7,7 +7,7 @@ use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, StatementError, StatementReceipt, StatementSet,
     StatementSigner, StatementStore, ViewTimers,
 };
-use sodalis_protocol::ledger::Entry;
+use sodalis_protocol::ledger::{Entry, Manifest};
 use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Digest, Epoch, Gap, GroupId, GroupSet, Keyring, Party};
@@ -87,7 +87,11 @@ impl Group {
 
     pub fn seal_epoch(&mut self, epoch: Epoch) {
         let configuration_hash = self.consortium.get_configuration_hash(epoch);
-        self.state.apply_record(Record::Seal { epoch, configuration_hash });
+        self.state.apply_record(Record::Seal(Manifest::from_contributions(
+            epoch,
+            configuration_hash,
+            [],
+        )));
     }
 
     pub fn certify_members(&mut self, epoch: Epoch, member_indexes: Range<usize>) {

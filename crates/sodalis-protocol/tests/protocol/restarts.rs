@@ -131,8 +131,7 @@ fn fenced_groups_sign_no_acceptance_but_finish_a_decided_manifest() {
     exchange_until(&mut groups, unix_millis, has_first_manifest);
     groups[..3].iter_mut().for_each(restart_with_empty_log);
     let member = TestConsortium::get_member_name(0);
-    let accept =
-        Record::Accept { epoch: FIRST, member: member.clone(), submission_id: ID, is_timely: true };
+    let accept = Record::Accept { epoch: FIRST, member: member.clone(), submission_id: ID };
     groups[0].state.apply_record(accept);
     assert!(!groups[0].state.is_accepted(FIRST, &member, ID));
     assert_eq!(finish_first_epoch(&mut groups, unix_millis).outcome.get_status(), Status::Withheld);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use sodalis_protocol::epoch::{LocalVote, Record};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, Epoch, Gap, GroupId};
+use sodalis_protocol::{Digest, Epoch, Gap, GroupId, GroupSet};
 
 use crate::group::{
     FIRST, Group, ID, SECOND, create_groups, exchange_statement_sets, exchange_until,
@@ -20,7 +20,8 @@ fn find_seal(group: &Group, epoch: Epoch, election_offset: i64) -> (i64, Record)
     let find_record = |offset: i64| {
         let leadership_millis = (offset - election_offset).max(0) as u64;
         let records = group.plan_records(close_millis.strict_add_signed(offset), leadership_millis);
-        let is_seal = |record: &Record| matches!(record, Record::Seal { epoch: sealed, .. } if *sealed == epoch);
+        let is_seal =
+            |record: &Record| matches!(record, Record::Seal(vouched) if vouched.epoch == epoch);
         Some((offset, records.into_iter().find(is_seal)?))
     };
     (-1_000..20_000).step_by(100).find_map(find_record).unwrap()
@@ -49,12 +50,7 @@ fn seal_epoch(group: &mut Group, epoch: Epoch, accepted_indexes: Range<usize>) -
 /// Returns whether the group signs an acceptance.
 fn accept_upload(group: &mut Group, epoch: Epoch, index: usize) -> bool {
     let member = TestConsortium::get_member_name(index);
-    group.state.apply_record(Record::Accept {
-        epoch,
-        member: member.clone(),
-        submission_id: ID,
-        is_timely: true,
-    });
+    group.state.apply_record(Record::Accept { epoch, member: member.clone(), submission_id: ID });
     group.state.is_accepted(epoch, &member, ID)
 }
 
@@ -94,7 +90,7 @@ fn at_most_two_stragglers_are_not_awaited_from_their_third_epoch() {
 }
 
 #[test]
-fn timely_upload_restores_the_wait_even_after_its_epoch_is_final() {
+fn timely_certificate_restores_the_wait_even_after_its_epoch_is_final() {
     let mut groups = create_groups::<3>();
     for epoch in [FIRST, SECOND, FIRST + 2] {
         for group in &mut groups {
@@ -111,7 +107,7 @@ fn timely_upload_restores_the_wait_even_after_its_epoch_is_final() {
     assert_eq!(group.state.get_head().next_epoch, FIRST + 3);
     start_epoch(group, FIRST + 3, 0..19);
     assert_eq!(find_seal_offset(group, FIRST + 3), 0);
-    assert!(!accept_upload(group, FIRST + 2, 19));
+    group.certify_members(FIRST + 2, 19..20);
     assert_eq!(find_seal_offset(group, FIRST + 3), 3_000);
 }
 
@@ -174,23 +170,30 @@ fn deliver_seal(receiver: &mut Group, sender: GroupId, accepted_indexes: Range<u
 }
 
 #[test]
-fn extension_ends_only_if_all_other_groups_have_sealed_the_missing_members() {
+fn members_that_two_other_groups_have_sealed_are_sealed_without_a_wait() {
     let mut group = Group::new(GroupId::A);
     start_epoch(&mut group, FIRST, 0..15);
     deliver_seal(&mut group, GroupId::B, 0..20);
     deliver_seal(&mut group, GroupId::C, 0..15);
     assert_eq!(find_seal_offset(&group, FIRST), 10_000);
     deliver_seal(&mut group, GroupId::C, 0..20);
-    assert_eq!(find_seal_offset(&group, FIRST), 3_000);
+    assert_eq!(seal_epoch(&mut group, FIRST, 0..0), 0);
+    assert_eq!(group.sign_state().epochs[&FIRST].find_seal().unwrap().contributors.len(), 20);
 }
 
 #[test]
-fn seal_waits_two_more_seconds_for_the_certificate_of_an_accepted_upload() {
-    let mut group = Group::with_first_seal(0..MEMBER_COUNT);
-    group.certify_members(SECOND, 0..19);
-    assert_eq!(find_seal_offset(&group, SECOND), 3_000);
-    assert!(accept_upload(&mut group, SECOND, 19));
-    assert_eq!(find_seal_offset(&group, SECOND), 5_000);
+fn seal_waits_two_more_seconds_for_an_accepted_upload_only_if_there_is_a_spare() {
+    for (groups, expected) in
+        [(GroupSet::THREE, [3_000, 3_000, 0]), (GroupSet::FOUR, [5_000, 5_000, 0])]
+    {
+        let mut group = Group::with_groups(GroupId::A, groups);
+        seal_epoch(&mut group, FIRST, 0..MEMBER_COUNT);
+        let offsets = [1, 2, 3].map(|index| {
+            assert!(accept_upload(&mut group, FIRST + index, 19));
+            seal_epoch(&mut group, FIRST + index, 0..19)
+        });
+        assert_eq!(offsets, expected, "groups {groups}");
+    }
 }
 
 #[test]

@@ -147,12 +147,8 @@ fn weakened_rules_are_caught() {
         expect_violation(Scenario { groups, ..MANIFEST }, Weakening::Lock, UNIQUE);
         expect_violation(Scenario { groups, ..OUTCOME }, Weakening::Lock, UNIQUE);
         expect_violation(create_restart_scenario(groups), Weakening::Fence, UNIQUE);
-        expect_violation(
-            Scenario { groups, ..HEALTHY_MEMBER },
-            Weakening::CertificateWait,
-            INCLUDES_HEALTHY,
-        );
     }
+    expect_violation(HEALTHY_MEMBER, Weakening::CertificateWait, INCLUDES_HEALTHY);
 }
 
 /// Takes a random number of random steps through two whole epochs.

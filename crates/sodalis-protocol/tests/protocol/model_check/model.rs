@@ -213,9 +213,10 @@ impl ProtocolModel {
                 steps.push(Step::Commit(id, Record::Certify { certificate, is_timely: true }));
             }
         }
-        // A healthy member reaches the two honest primaries before the seal deadline. Its upload to the
-        // spare, and its certificate, may take 2 s more.
-        if [world.acceptances.len() >= 2, is_delivered, false][world.offset_index] {
+        // A healthy member reaches the two honest primaries before the seal deadline. If its certificate
+        // needs an upload to the spare, that may take 2 s more.
+        let is_timely = is_delivered || world.groups.len() > 2 && world.acceptances.len() >= 2;
+        if [is_timely, is_delivered, false][world.offset_index] {
             steps.push(Step::AdvanceTime);
         }
     }
@@ -411,12 +412,8 @@ impl Model for ProtocolModel {
             }
             Step::UploadShares(id) => {
                 let member = TestConsortium::get_member_name(RELIABLE_MEMBER_COUNT);
-                let accept = Record::Accept {
-                    epoch: FIRST,
-                    member: member.clone(),
-                    submission_id: ID,
-                    is_timely: true,
-                };
+                let accept =
+                    Record::Accept { epoch: FIRST, member: member.clone(), submission_id: ID };
                 let state = world.groups[&id].apply_records([accept]);
                 acceptances =
                     state.is_accepted(FIRST, &member, ID).then(|| acceptances.with(id))?;
