@@ -11,7 +11,7 @@ use crate::{Consortium, Epoch, GroupSet};
 
 /// How far the times of the groups that confirm each other may differ.
 pub const MAX_CONFIRMED_SKEW_MILLIS: u64 = 1_000;
-/// The fence covers the epochs that close within this time after the confirmation. That allows for a
+/// The fence covers the epochs that close within this time after the restart. That allows for a
 /// clock that was ahead before the restart, and for a confirmed time that is behind.
 const FENCE_MARGIN_MILLIS: u64 = 3_000;
 
@@ -23,7 +23,7 @@ pub struct Fence {
     /// Whether the time of the restart is still unknown, so that every epoch is fenced.
     is_unbounded: bool,
     follows_empty_state: bool,
-    confirmed_millis: u64,
+    restart_millis: u64,
     end_epoch: Epoch,
 }
 
@@ -32,7 +32,7 @@ pub enum FenceRecord {
     /// A majority of the voters has started. Every replica derives this record from the Raft log.
     Begin { incarnation: u64, is_state_empty: bool },
     /// Limits the fence of `incarnation` to the epochs before `end_epoch`.
-    End { incarnation: u64, confirmed_millis: u64, end_epoch: Epoch },
+    End { incarnation: u64, restart_millis: u64, end_epoch: Epoch },
 }
 
 impl Fence {
@@ -42,9 +42,9 @@ impl Fence {
                 (self.incarnation, self.is_unbounded) = (incarnation, true);
                 self.follows_empty_state = is_state_empty;
             }
-            FenceRecord::End { incarnation, confirmed_millis, end_epoch } => {
+            FenceRecord::End { incarnation, restart_millis, end_epoch } => {
                 if self.is_unbounded && incarnation == self.incarnation {
-                    (self.is_unbounded, self.confirmed_millis) = (false, confirmed_millis);
+                    (self.is_unbounded, self.restart_millis) = (false, restart_millis);
                     self.end_epoch = self.end_epoch.max(end_epoch);
                 }
             }
@@ -61,9 +61,9 @@ impl Fence {
         (!self.is_unbounded).then_some(self.end_epoch)
     }
 
-    /// Returns the Unix time at which the last bounded restart was confirmed, or 0.
-    pub fn get_confirmed_millis(&self) -> u64 {
-        self.confirmed_millis
+    /// Returns the Unix time of the last restart whose time is known, or 0.
+    pub fn get_restart_millis(&self) -> u64 {
+        self.restart_millis
     }
 
     /// Returns whether the group was new, or had lost its log, at the last restart.
@@ -71,12 +71,11 @@ impl Fence {
         self.follows_empty_state
     }
 
-    /// Returns the record that bounds the fence, if it is unbounded. `confirmed_millis` must come from
-    /// [`confirm_time`], after the restart.
-    pub fn plan_end(&self, confirmed_millis: u64, consortium: &Consortium) -> Option<FenceRecord> {
-        let end_epoch =
-            consortium.get_epoch_at(confirmed_millis.saturating_add(FENCE_MARGIN_MILLIS));
-        self.create_end(confirmed_millis, end_epoch)
+    /// Returns the record that bounds the fence, if it is unbounded. `restart_millis` must be derived from
+    /// [`confirm_time`], and must not precede the first commit after the restart.
+    pub fn plan_end(&self, restart_millis: u64, consortium: &Consortium) -> Option<FenceRecord> {
+        let end_epoch = consortium.get_epoch_at(restart_millis.saturating_add(FENCE_MARGIN_MILLIS));
+        self.create_end(restart_millis, end_epoch)
     }
 
     /// Returns the record that lifts an unbounded fence. A logical clock needs this, because its time
@@ -85,9 +84,9 @@ impl Fence {
         self.create_end(0, Epoch::default())
     }
 
-    fn create_end(&self, confirmed_millis: u64, end_epoch: Epoch) -> Option<FenceRecord> {
+    fn create_end(&self, restart_millis: u64, end_epoch: Epoch) -> Option<FenceRecord> {
         let incarnation = self.incarnation;
-        self.is_unbounded.then_some(FenceRecord::End { incarnation, confirmed_millis, end_epoch })
+        self.is_unbounded.then_some(FenceRecord::End { incarnation, restart_millis, end_epoch })
     }
 }
 
@@ -118,14 +117,14 @@ mod tests {
     }
 
     #[test]
-    fn fence_covers_the_epochs_that_close_within_three_seconds_of_the_confirmation() {
+    fn fence_covers_the_epochs_that_close_within_three_seconds_of_the_restart() {
         let consortium = TestConsortium::new(5).consortium;
         for (lead_millis, is_covered) in [(3_000, true), (3_001, false)] {
             let mut fence = Fence::default();
             begin_fence(&mut fence, 1);
             assert!(fence.covers(EPOCH + 1_000));
-            let confirmed_millis = consortium.get_close_millis(EPOCH) - lead_millis;
-            fence.apply_record(fence.plan_end(confirmed_millis, &consortium).unwrap());
+            let restart_millis = consortium.get_close_millis(EPOCH) - lead_millis;
+            fence.apply_record(fence.plan_end(restart_millis, &consortium).unwrap());
             assert_eq!([fence.covers(EPOCH), fence.covers(EPOCH + 1)], [is_covered, false]);
         }
     }
