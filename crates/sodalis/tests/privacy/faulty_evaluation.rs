@@ -82,11 +82,10 @@ impl Scenario {
             _ => AbortReason::VerificationFailed,
         };
         assert_eq!(result.reason, Some(expected_reason));
-        let voter = result.votes[0].group;
-        assert_ne!(voter, GroupId::C, "an honest group must detect the fault");
-        let logs = list_node_names(voter)
-            .map(|name| fs::read_to_string(self.stepped.cluster.get_process_path(&name, "log")));
-        let logs = logs.map(Result::unwrap).concat();
+        // An honest group must detect the fault. The entry may cite a group that only followed it.
+        let names = [GroupId::A, GroupId::B].into_iter().flat_map(list_node_names);
+        let paths = names.map(|name| self.stepped.cluster.get_process_path(&name, "log"));
+        let logs = String::from_iter(paths.map(|path| fs::read_to_string(path).unwrap()));
         let lines: Vec<_> = logs.lines().filter(|line| line.contains(&epoch.to_string())).collect();
         let has_cause = lines.iter().any(|line| causes.iter().any(|cause| line.contains(cause)));
         assert!(has_cause, "expected one of the causes {causes:?}, found {lines:?}");

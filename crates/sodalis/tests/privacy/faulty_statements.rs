@@ -296,10 +296,12 @@ fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
         let is_in_time = cluster.get_current_epoch() <= epoch;
         let previous_hash = cluster.wait_for_result(epoch.get_previous()?).hash;
         let state = wait_until("m01 has an answer or has skipped the epoch", || {
-            let state = fetch_json(&format!("/v1/submissions/{epoch}"))
-                .map(|mut json| json["state"].take());
-            let is_skipped = state.is_none() && cluster.get_current_epoch() > epoch + 5;
-            (is_skipped || state.as_ref().is_some_and(|state| state != "pending")).then_some(state)
+            let Some(mut record) = fetch_json(&format!("/v1/submissions/{epoch}")) else {
+                return (cluster.get_current_epoch() > epoch + 5).then_some(None);
+            };
+            // The epochs just after the restart of group c fail, and their submissions stay pending.
+            let is_settled = record["state"] != "pending" || !record["inclusion"].is_null();
+            is_settled.then(|| Some(record["state"].take()))
         });
         if !is_in_time || state.is_none_or(|state| state != "acknowledged") {
             group.remove_faults();
