@@ -236,7 +236,9 @@ assert_increasing!(
 /// With four groups, a primary asks for the other triples once an evaluator with unfinished shards
 /// has been idle for this long in total, or the outcome is undecided this long after its vote.
 pub const MAX_EVALUATION_IDLE_TIME: Duration = from_millis(2_000);
-/// How often such an evaluator checks whether it is idle.
+/// A primary that has been too busy to ask earlier does so this long before the vote deadline.
+pub const FINAL_DELAY_REPORT_LEAD_TIME: Duration = from_millis(1_000);
+/// How often an evaluator checks whether it is idle.
 pub const IDLE_SAMPLE_INTERVAL: Duration = from_millis(20);
 // The other triples start before an evaluator that waits for a faulty group loses its shards.
 assert_increasing!(IDLE_SAMPLE_INTERVAL, MAX_EVALUATION_IDLE_TIME, COUNTERPART_TIMEOUT);

@@ -5,6 +5,7 @@
 //! arrive. With four groups, [`takeover`] starts further triples if that session does not finish.
 
 mod channel;
+mod delay;
 mod evaluator;
 mod messages;
 mod rendezvous;

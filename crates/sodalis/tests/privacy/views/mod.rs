@@ -121,11 +121,10 @@ fn check_received_bytes(group_ids: GroupSet, epochs_per_input: usize) {
     for ((group, view), planted_sizes) in group_ids.into_iter().zip(views).zip(planted_sizes) {
         assert!(view.count_positions() > 100, "group {group} recorded too few messages");
         assert_eq!(view.list_varying_sizes(), planted_sizes, "group {group}");
-        assert_eq!(
-            view.list_biased_senders(),
-            ["member m05", "member m06", "member m07"],
-            "group {group}"
-        );
+        // The members upload nothing to group d.
+        let planted_senders = &["member m05", "member m06", "member m07"][..];
+        let expected = if group == GroupId::D { &[] } else { planted_senders };
+        assert_eq!(view.list_biased_senders(), expected, "group {group}");
     }
 }
 
