@@ -233,15 +233,6 @@ assert_increasing!(
     ACKNOWLEDGEMENT_INTERVAL.saturating_mul(3),
     CALL_OVERDUE_DELAY.saturating_mul(2)
 );
-/// With four groups, a primary asks for the other triples once an evaluator with unfinished shards
-/// has been idle for this long in total, or the outcome is undecided this long after its vote.
-pub const MAX_EVALUATION_IDLE_TIME: Duration = from_millis(2_000);
-/// A primary that has been too busy to ask earlier does so this long before the vote deadline.
-pub const FINAL_DELAY_REPORT_LEAD_TIME: Duration = from_millis(1_000);
-/// How often an evaluator checks whether it is idle.
-pub const IDLE_SAMPLE_INTERVAL: Duration = from_millis(20);
-// The other triples start before an evaluator that waits for a faulty group loses its shards.
-assert_increasing!(IDLE_SAMPLE_INTERVAL, MAX_EVALUATION_IDLE_TIME, COUNTERPART_TIMEOUT);
 /// For a hello or a circuit message, after which it is sent again.
 pub const COUNTERPART_TIMEOUT: Duration = from_millis(4_000);
 /// For a request for shares, which normally has 8 MiB in its response at most.

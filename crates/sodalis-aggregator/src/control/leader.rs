@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
-use super::progress::{compute_stall_timeout, detect_stalls};
+use super::progress::{compute_stall_timeout, detect_delays, detect_stalls};
 use super::restart::{LedgerRefill, plan_fence_end};
 use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
@@ -98,6 +98,7 @@ async fn propose_records(
     let mut view_timers = ViewTimers::new();
     let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
+    let mut delay_detectors = Default::default();
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
@@ -146,6 +147,7 @@ async fn propose_records(
             let (mut observations, now) =
                 (context.probes.list_observations(&status), elected_at.elapsed());
             detect_stalls(context, &state, &mut stalls, &mut observations, now);
+            detect_delays(context, &state, &mut delay_detectors, now);
             // Epochs that wait behind a stalled one, on idle nodes, are no overload.
             if stalls.compute_idle_duration(now) > compute_stall_timeout(context) / 2 {
                 queue.clear();

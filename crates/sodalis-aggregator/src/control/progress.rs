@@ -1,10 +1,12 @@
-//! The leader's reaction if the evaluation on a node stops.
+//! The leader's reaction if the evaluation on a node stops, or an epoch's evaluation is delayed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sodalis_net::timeouts::{COUNTERPART_TIMEOUT, STALLED_EVALUATION_DELAY_PER_MEMBER};
+use sodalis_protocol::Epoch;
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, NodeObservation, StallDetector};
+use sodalis_protocol::epoch::{DelayDetector, GroupState, NodeObservation, StallDetector};
 
 use crate::context::NodeContext;
 
@@ -41,4 +43,34 @@ pub fn detect_stalls(
         tracing::warn!("the shards of node {name} make no progress; moving them");
     }
     observations.iter_mut().for_each(|node| node.stall = detector.find_stall(&node.name));
+}
+
+/// Reports the epochs of which this group is a primary, and that `detectors` find delayed by `now`.
+pub fn detect_delays(
+    context: &NodeContext,
+    state: &GroupState,
+    detectors: &mut BTreeMap<Epoch, DelayDetector>,
+    now: Duration,
+) {
+    let view = context.liveness.get_view();
+    detectors.retain(|&epoch, _| !context.are_shares_obsolete(state, epoch));
+    for (&epoch, open) in state.get_open_epochs() {
+        if open.manifest.is_none()
+            || view.get_spare(epoch).is_none_or(|spare| spare == context.group)
+            || view.own_report.delays.contains_key(&epoch)
+            || context.are_shares_obsolete(state, epoch)
+        {
+            continue;
+        }
+        let timing = context.get_consortium().get_configuration(epoch).timing;
+        let time_until_deadline = Duration::from_millis(timing.vote_deadline_ms)
+            .saturating_sub(context.compute_time_since_close(epoch).unwrap_or_default());
+        let detector = detectors.entry(epoch).or_insert_with(|| DelayDetector::new(now));
+        let (reports, has_voted) = (context.probes.list_progress_reports(), open.vote.is_some());
+        if let Some(cause) = detector.check_progress(&reports, has_voted, time_until_deadline, now)
+        {
+            tracing::warn!("epoch {epoch} is delayed, because {cause}; asking for all triples");
+            context.liveness.report_delay(epoch);
+        }
+    }
 }

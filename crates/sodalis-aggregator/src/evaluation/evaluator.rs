@@ -48,10 +48,6 @@ impl ShardEvaluator {
         self.inputs.initialized()
     }
 
-    pub fn has_failed_triple(&self) -> bool {
-        !self.failed_triples.lock().is_empty()
-    }
-
     /// Votes to abort once every triple with this group has failed. With four groups, one of those
     /// triples excludes the faulty group, which therefore cannot cause the vote.
     pub(super) fn record_failure(
@@ -69,6 +65,7 @@ impl ShardEvaluator {
         }
         let ShardId { epoch, shard } = self.shard_id;
         tracing::error!(%epoch, shard, %triple, %reason, cause, "the evaluation failed in one triple");
+        self.context.liveness.report_delay(epoch);
     }
 
     fn vote_to_abort(&self, evaluation: &Evaluation, reason: AbortReason, cause: &str) {

@@ -2,16 +2,14 @@
 //!
 //! Each shard has one evaluator in each group. The primaries' session starts shortly before the
 //! epoch's close, so that its keys and preprocessing are ready, and root gates run as the uploads
-//! arrive. With four groups, [`takeover`] starts further triples if that session does not finish.
+//! arrive. With four groups, further triples start if a group is silent or the epoch is delayed.
 
 mod channel;
-mod delay;
 mod evaluator;
 mod messages;
 mod rendezvous;
 mod session;
 mod supervisor;
-mod takeover;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,15 +32,12 @@ use crate::context::NodeContext;
 use crate::result::ResultCollector;
 use crate::stages::StageMetrics;
 use crate::store::ShareStore;
-use crate::task_monitor::TaskMonitor;
 
 struct Evaluation {
     context: Arc<NodeContext>,
     store: Arc<ShareStore>,
     results: Arc<ResultCollector>,
     sessions: watch::Sender<BTreeMap<SessionId, Arc<Session>>>,
-    /// The engines of the attempts that repeat no work after the manifest.
-    first_attempts: TaskMonitor,
     stages: StageMetrics,
     attempts: Counter,
     failures: Family<[(&'static str, String); 1], Counter>,
@@ -62,7 +57,6 @@ pub fn start_evaluation(
         store,
         results: ResultCollector::add_routes(context, &stages, router),
         sessions: watch::Sender::default(),
-        first_attempts: TaskMonitor::default(),
         stages,
         attempts: Counter::default(),
         failures: Family::default(),

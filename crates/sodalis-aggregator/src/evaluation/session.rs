@@ -215,12 +215,9 @@ impl Session {
             Ok(())
         }
         .remote_handle();
-        let engine = self.context.progress.computations.monitor_task(engine);
         // A faulty group can cause repetitions, so they must not postpone the report of a delay.
-        self.context.host.spawn_compute(match is_repeated {
-            true => engine.boxed(),
-            false => evaluation.first_attempts.monitor_task(engine).boxed(),
-        });
+        let engine = self.context.progress.computations.monitor_task(engine, !is_repeated);
+        self.context.host.spawn_compute(Box::pin(engine));
         outcome.await
     }
 

@@ -28,7 +28,6 @@ struct EpochTasks {
     /// Of the rosters from which `shards` was derived.
     roster_generations: PerGroup<u64>,
     shards: BTreeMap<usize, ShardTasks>,
-    _delay_task: AbortOnDropHandle<()>,
 }
 
 struct ShardTasks {
@@ -48,7 +47,6 @@ impl EpochTasks {
             triples: BTreeSet::new(),
             roster_generations: PerGroup::default(),
             shards: BTreeMap::new(),
-            _delay_task: spawn_task(evaluation.clone().watch_for_delay(epoch)),
         }
     }
 

@@ -31,6 +31,7 @@ impl EvaluationProgress {
     pub fn create_report(&self) -> NodeProgress {
         NodeProgress {
             step_count: self.step_count.load(Ordering::Relaxed),
+            busy_time: self.computations.get_busy_time(),
             has_hung_computation: self.computations.compute_max_delay() > HUNG_COMPUTATION_DURATION,
         }
     }

@@ -13,6 +13,7 @@
 //! stores are volatile, and a deposed leader's records are harmless.
 
 mod admission;
+mod delays;
 mod handover;
 mod instance;
 mod manifest_agreement;
@@ -35,6 +36,7 @@ pub mod version1;
 pub mod version2;
 
 pub use admission::EvaluationQueue;
+pub use delays::{DelayCause, DelayDetector};
 pub use instance::ViewTimers;
 pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};
 pub use open_epoch::{Certificates, EpochState, UnsignedEntry};

@@ -1,0 +1,112 @@
+//! Decides when a primary reports that the evaluation of an epoch is delayed.
+//!
+//! No group can tell which of its two counterparts stalls. So two reports start every triple, one of
+//! which has no faulty group. That triples each group's work, so a group reports while it waits for
+//! others, and not while it is busy. See `journal/four-group-evaluation.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::NodeProgress;
+use crate::Name;
+
+/// A group waits this long in total for its counterparts, and this long for the outcome after its
+/// vote. It must be shorter than the time after which a stalled evaluator loses its shards.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
+/// A group that has been too busy to report does so this long before the vote deadline. That is too
+/// late for the epoch, but it makes another group the spare.
+const FINAL_REPORT_LEAD_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum DelayCause {
+    #[error("this group is waiting for its counterparts")]
+    Idle,
+    #[error("the outcome is undecided after this group's vote")]
+    Undecided,
+    #[error("the vote deadline is near")]
+    Deadline,
+}
+
+/// A leader's state for one epoch whose manifest is decided, and whose outcome is not. All times are
+/// durations since its election.
+pub struct DelayDetector {
+    start_time: Duration,
+    vote_time: Option<Duration>,
+    /// Each node's [`NodeProgress::busy_time`] when it was first seen.
+    initial_busy_times: BTreeMap<Name, Duration>,
+    /// The longest time for which one node has been busy since `start_time`.
+    max_busy_time: Duration,
+}
+
+impl DelayDetector {
+    pub fn new(start_time: Duration) -> Self {
+        let (vote_time, initial_busy_times, max_busy_time) = Default::default();
+        Self { start_time, vote_time, initial_busy_times, max_busy_time }
+    }
+
+    /// Adds the nodes' current `reports`, and returns the cause of a delay if there is one.
+    ///
+    /// The busiest node stands for the group. The others also wait in a healthy evaluation, because
+    /// their counterparts may be the busiest nodes of the other groups.
+    pub fn check_progress(
+        &mut self,
+        reports: &BTreeMap<Name, NodeProgress>,
+        has_voted: bool,
+        time_until_deadline: Duration,
+        now: Duration,
+    ) -> Option<DelayCause> {
+        for (name, report) in reports {
+            let initial = self.initial_busy_times.entry(name.clone()).or_insert(report.busy_time);
+            // A node that restarts counts from zero again.
+            *initial = report.busy_time.min(*initial);
+            self.max_busy_time = self.max_busy_time.max(report.busy_time - *initial);
+        }
+        self.vote_time = self.vote_time.or(has_voted.then_some(now));
+        let (cause, idle_start_time) = match self.vote_time {
+            Some(vote_time) => (DelayCause::Undecided, vote_time),
+            None => (DelayCause::Idle, self.start_time + self.max_busy_time),
+        };
+        if now >= idle_start_time + MAX_IDLE_TIME {
+            return Some(cause);
+        }
+        (time_until_deadline <= FINAL_REPORT_LEAD_TIME).then_some(DelayCause::Deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the cause of the report and its time in tenths of a second, if the deadline is after
+    /// 20 s and two nodes are busy for `busy_percents` of the time.
+    fn find_report(busy_percents: [u32; 2], vote_tenths: u32) -> Option<(DelayCause, u32)> {
+        let (mut detector, interval) =
+            (DelayDetector::new(Duration::ZERO), Duration::from_millis(100));
+        (0..=200).find_map(|tenths| {
+            let reports = ["a1", "a2"].into_iter().zip(busy_percents).map(|(name, percent)| {
+                let busy_time = Duration::from_secs(900) + interval * tenths * percent / 100;
+                (name.parse().unwrap(), NodeProgress { busy_time, ..Default::default() })
+            });
+            let (has_voted, remaining) = (tenths >= vote_tenths, interval * (200 - tenths));
+            let cause = detector.check_progress(
+                &reports.collect(),
+                has_voted,
+                remaining,
+                interval * tenths,
+            );
+            Some((cause?, tenths))
+        })
+    }
+
+    #[test]
+    fn group_reports_once_its_busiest_node_has_idled_for_two_seconds() {
+        assert_eq!(find_report([0, 0], u32::MAX), Some((DelayCause::Idle, 20)));
+        assert_eq!(find_report([10, 50], u32::MAX), Some((DelayCause::Idle, 40)));
+    }
+
+    #[test]
+    fn busy_group_reports_only_after_its_vote_or_just_before_the_deadline() {
+        assert_eq!(find_report([0, 95], 120), Some((DelayCause::Undecided, 140)));
+        assert_eq!(find_report([0, 95], u32::MAX), Some((DelayCause::Deadline, 190)));
+    }
+}
