@@ -23,7 +23,7 @@ const MAX_EARLY_EPOCH_COUNT: usize = 2;
 /// This node's work on one epoch. Dropping it stops the work.
 struct EpochTasks {
     shares: Arc<EpochShares>,
-    /// The triples with this node's group that have been started. A started triple continues.
+    /// The triples with this node's group that are running.
     triples: BTreeSet<Triple>,
     /// Of the rosters from which `shards` was derived.
     roster_generations: PerGroup<u64>,
@@ -52,6 +52,8 @@ impl EpochTasks {
 
     /// Starts `triples`, and follows the rosters in `state`. Returns whether anything has changed.
     ///
+    /// Once the manifest is decided, a running triple continues even if `triples` lacks it. Before
+    /// that it stops, so that a change of the spare does not double the work.
     /// A group that is in no triple gets no evaluators, and so fetches no shares.
     fn assign_sessions(
         &mut self,
@@ -60,21 +62,21 @@ impl EpochTasks {
         triples: impl Iterator<Item = Triple>,
     ) -> bool {
         let (context, shares) = (&evaluation.context, &self.shares);
-        let old_assignment = (self.triples.len(), self.roster_generations);
-        self.triples.extend(triples.filter(|triple| triple.contains(context.group)));
-        self.roster_generations =
-            PerGroup::from_fn(shares.groups, |group| state.get_roster(group).generation);
-        if self.triples.is_empty()
-            || (self.triples.len(), self.roster_generations) == old_assignment
-        {
+        let mut triples = BTreeSet::from_iter(triples.filter(|it| it.contains(context.group)));
+        if state.get_open_epochs().get(&shares.epoch).is_some_and(|open| open.manifest.is_some()) {
+            triples.extend(&self.triples);
+        }
+        let generations = PerGroup::from_fn(shares.groups, |it| state.get_roster(it).generation);
+        if triples == self.triples && generations == self.roster_generations {
             return false;
         }
+        (self.triples, self.roster_generations) = (triples, generations);
         let placements = PerGroup::from_fn(shares.groups, |group| {
             Placement::new(group, state.get_roster(group), &shares.layout, shares.epoch)
         });
         for shard in 0..shares.layout.get_shard_count() {
             let own_node = placements[context.group].find_evaluator(shard);
-            if own_node.is_none_or(|node| node.name != context.name) {
+            if self.triples.is_empty() || own_node.is_none_or(|node| node.name != context.name) {
                 self.shards.remove(&shard);
                 continue;
             }
@@ -85,6 +87,7 @@ impl EpochTasks {
                         spawn_task(evaluator.clone().load_inputs_and_report(evaluation.clone()));
                     ShardTasks { evaluator, sessions: BTreeMap::new(), _task }
                 });
+            sessions.retain(|triple, _| self.triples.contains(triple));
             for &triple in &self.triples {
                 let (session, _) = sessions.entry(triple).or_insert_with(|| {
                     let session = Session::new(context, evaluator.clone(), triple);
