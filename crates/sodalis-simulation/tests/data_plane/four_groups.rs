@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::{
@@ -16,10 +17,12 @@ use sodalis_protocol::GroupId::{self, A, B, C, D};
 use sodalis_protocol::member_api::UploadShard;
 use sodalis_protocol::rpc::{Rpc, decode_value};
 use sodalis_protocol::submission::SubmissionHeader;
-use sodalis_protocol::{GroupSet, Party, Triple};
+use sodalis_protocol::{Digest, GroupSet, Party, Triple};
+use sodalis_simulation::Scenario;
 use sodalis_simulation::world::Machine;
 use sodalis_sketch::{get_missing_component, list_held_components};
-use tokio::time::sleep;
+use sodalis_submitter::{SubmissionRecord, SubmissionState, Violation};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_four_group_test};
 
@@ -95,6 +98,39 @@ fn spare_of_a_healthy_epoch_gets_no_shares_and_signs_receipts() {
 }
 
 #[test]
+fn three_of_four_receipts_secure_a_submission() {
+    run_four_group_test(0, async |cluster| {
+        let submissions = cluster.create_submissions();
+        let uploads = submissions.iter().zip([&[A, B, C, D][..], &[A, C, D]].repeat(3));
+        let records = join_all(uploads.map(async |(submission, groups)| {
+            cluster.create_uploader(submission).upload_to_groups(submission, groups).await
+        }))
+        .await;
+        cluster.expect_correct_result().await;
+        assert_eq!(records[0].get_state(), SubmissionState::Acknowledged);
+        let stored: SubmissionRecord =
+            serde_json::from_str(&serde_json::to_string(&records[1]).unwrap()).unwrap();
+        assert_eq!(stored.get_state(), SubmissionState::Secured);
+
+        let entry = cluster.wait_for_entry().await;
+        let mut omitted = SubmissionRecord { submission_id: Digest::default(), ..stored };
+        assert_eq!(omitted.check_entry(&entry), Err(Violation::AcknowledgedButExcluded));
+        omitted.receipts.pop_first();
+        assert_eq!(omitted.get_state(), SubmissionState::Pending);
+    });
+}
+
+/// In both seeds, all groups are so slow that a second running triple would fail every epoch.
+#[test]
+fn overloaded_groups_start_no_further_triples() {
+    [1, 6].into_par_iter().for_each(|seed| {
+        for report in Scenario::Overload.run_seeds(seed..seed + 1, GroupSet::FOUR) {
+            assert_eq!(report.violations, [""; 0], "seed={seed}");
+        }
+    });
+}
+
+#[test]
 fn primary_that_alters_its_messages_only_delays_the_result() {
     use MessageKind::{Announcement, Gate, Opening, Proof};
     let cases = [Announcement, Gate, Proof, Opening].map(|it| PRIMARIES.map(|group| (it, group)));
@@ -142,7 +178,7 @@ fn primary_that_sends_each_message_just_in_time_only_delays_the_result() {
         cluster.set_interceptor(move |machine, method, request| {
             if get_group(machine) == B && method == DeliverMessages::METHOD {
                 let entry = first_send_times.entry(request.body.clone());
-                if entry.or_insert_with(tokio::time::Instant::now).elapsed().as_millis() < 900 {
+                if entry.or_insert_with(Instant::now).elapsed().as_millis() < 900 {
                     return Err(CallError::Timeout(1));
                 }
             }
