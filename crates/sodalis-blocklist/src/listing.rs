@@ -9,7 +9,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Source;
 
 use crate::ranking::retain_strongest;
-use crate::{BlocklistSettings, Evidence};
+use crate::{BlocklistSettings, Evidence, insert_sorted, join_sorted};
 
 /// Bounds the memory at 256 MiB. It exceeds 60 epochs of 65,536 hosts that never recur.
 const MAX_OBSERVATION_COUNT: usize = 4 << 20;
@@ -63,28 +63,40 @@ impl Listings {
         first_unexpired_epoch: Epoch,
         settings: &BlocklistSettings,
     ) {
-        let previous = std::mem::take(&mut self.observations);
-        let merged = &mut self.observations;
-        merged.reserve(previous.len());
-        let mut previous =
-            previous.into_iter().filter(|old| old.last_epoch >= first_unexpired_epoch).peekable();
+        let (observations, mut additions, mut index) = (&mut self.observations, Vec::new(), 0);
+        // Memory is reserved only for new observations, since most replace an implied one.
+        let mut implied_indexes = Vec::new();
         for source in sources {
             let whole = settings.include_prefixes.then(|| (source.prefix, Evidence::from(source)));
             for (prefix, evidence) in whole.into_iter().chain(Evidence::list_hosts(source)) {
-                let mut first_epoch = epoch;
-                while let Some(old) = previous.next_if(|old| old.prefix <= prefix) {
-                    if old.prefix == prefix && old.evidence.min_members >= settings.min_members {
-                        first_epoch = old.first_epoch;
+                let mut new = Listing { prefix, first_epoch: epoch, last_epoch: epoch, evidence };
+                index += observations[index..].iter().take_while(|old| old.prefix < prefix).count();
+                let start_index = index;
+                while let Some(old) = observations.get(index).filter(|old| old.prefix == prefix) {
+                    if old.last_epoch >= first_unexpired_epoch
+                        && old.evidence.min_members >= settings.min_members
+                    {
+                        new.first_epoch = old.first_epoch;
                     }
-                    if old.prefix != prefix || evidence.merge_with(old.evidence) != evidence {
-                        merged.push(old);
+                    if evidence.merge_with(old.evidence) == evidence {
+                        implied_indexes.push(index);
                     }
+                    index += 1;
                 }
-                merged.push(Listing { prefix, first_epoch, last_epoch: epoch, evidence });
+                match implied_indexes.pop_if(|last| index > start_index && *last + 1 == index) {
+                    Some(last_index) => observations[last_index] = new,
+                    None => additions.push(new),
+                }
             }
         }
-        merged.extend(previous);
-        if merged.len() > MAX_OBSERVATION_COUNT {
+        let (mut implied_indexes, mut indexes) = (implied_indexes.into_iter().peekable(), 0..);
+        observations.retain(|old| {
+            let index = indexes.next();
+            implied_indexes.next_if(|&implied| Some(implied) == index).is_none()
+                && old.last_epoch >= first_unexpired_epoch
+        });
+        insert_sorted(observations, additions, |listing| listing.prefix);
+        if observations.len() > MAX_OBSERVATION_COUNT {
             // Merged evidence expires late, which never turns a reflector into a block.
             let mut listings = self.merge_unexpired(Epoch(0), settings.min_members).collect();
             retain_strongest(
@@ -132,11 +144,13 @@ impl Listings {
         entries: &[StoredEntry],
         get_close_time: impl Fn(Epoch) -> Timestamp,
     ) {
-        for listing in &mut self.observations {
-            if let Ok(index) = entries.binary_search_by_key(&listing.prefix, |entry| entry.prefix)
-                && get_close_time(listing.first_epoch).as_second() < entries[index].expiry_second
-            {
-                listing.first_epoch = listing.first_epoch.min(entries[index].first_epoch);
+        let groups = self.observations.chunk_by_mut(|first, second| first.prefix == second.prefix);
+        for pair in join_sorted(groups, entries, |group| group[0].prefix, |entry| entry.prefix) {
+            let (Some(group), Some(entry)) = pair else { continue };
+            for listing in group {
+                if get_close_time(listing.first_epoch).as_second() < entry.expiry_second {
+                    listing.first_epoch = listing.first_epoch.min(entry.first_epoch);
+                }
             }
         }
     }

@@ -61,8 +61,15 @@ impl PrefixSet {
         Self(prefixes)
     }
 
-    pub fn overlaps_prefix(&self, prefix: IpNet) -> bool {
-        !find_overlapping(&self.0, prefix, |&member| member).is_empty()
+    /// Returns a function that takes prefixes in ascending order, and tells whether each overlaps the set.
+    pub fn create_overlap_test(&self) -> impl FnMut(IpNet) -> bool {
+        let mut members = self.0.iter().peekable();
+        move |prefix| {
+            while members.next_if(|member| **member < prefix && !member.contains(&prefix)).is_some()
+            {
+            }
+            members.peek().is_some_and(|&member| *member < prefix || prefix.contains(member))
+        }
     }
 }
 

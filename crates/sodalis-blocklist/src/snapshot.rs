@@ -103,13 +103,24 @@ impl Blocklist {
     ) -> Self {
         let mut summary = BlocklistSummary { enforce: settings.enforce, ..Default::default() };
         let lifetime = SignedDuration::from_secs(settings.expiry_seconds as i64);
-        let create_entry = |Listing { prefix, first_epoch, last_epoch, evidence }| {
+        // Most entries share a few epochs, whose times take longer to compute than the rest of an entry.
+        let mut cached_times = [None; 256];
+        let mut get_close_and_expiry = |epoch: Epoch| {
+            let slot = &mut cached_times[usize::from(epoch.0 as u8)];
+            slot.take_if(|(cached_epoch, _)| *cached_epoch != epoch);
+            slot.get_or_insert_with(|| {
+                let close_time = get_close_time(epoch);
+                (epoch, (close_time, close_time.checked_add(lifetime).unwrap_or(Timestamp::MAX)))
+            })
+            .1
+        };
+        let mut create_entry = |Listing { prefix, first_epoch, last_epoch, evidence }| {
             let action = evidence.get_action();
             BlocklistEntry {
                 prefix,
                 action,
-                since: get_close_time(first_epoch),
-                expires: get_close_time(last_epoch).checked_add(lifetime).unwrap_or(Timestamp::MAX),
+                since: get_close_and_expiry(first_epoch).0,
+                expires: get_close_and_expiry(last_epoch).1,
                 first_epoch,
                 last_epoch,
                 evidence,
@@ -120,8 +131,9 @@ impl Blocklist {
         };
         let mut entries: Vec<BlocklistEntry> =
             Vec::with_capacity(listings.size_hint().1.unwrap_or(0));
+        let mut is_protected = protected.create_overlap_test();
         for listing in listings {
-            if protected.overlaps_prefix(listing.prefix) {
+            if is_protected(listing.prefix) {
                 summary.protected_count += 1;
             } else if entries.last().is_none_or(|last| !last.prefix.contains(&listing.prefix)) {
                 entries.push(create_entry(listing));

@@ -236,8 +236,10 @@ impl Gateway {
             None => self.wait_for_body(entry).await?,
         };
         let (entry, consortium, evicted) = (entry.clone(), self.get_consortium(), cached.take());
+        // An older result may take 160 MB, and may never be requested again.
+        let older_result = self.result_cache[1].try_lock().ok().and_then(|mut slot| slot.take());
         let decode = move || {
-            drop(evicted);
+            drop((evicted, older_result));
             let findings = body.as_deref().map(Findings::decode_bytes).transpose();
             let findings = findings.map_err(|error| ResultError::Findings(entry.epoch, error));
             findings

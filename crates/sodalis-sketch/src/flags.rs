@@ -78,7 +78,12 @@ impl<F: Flag> FlagSet<F> {
     }
 
     pub fn iter_flags(self) -> impl Iterator<Item = F> {
-        F::ALL.iter().copied().filter(move |&flag| self.contains_flag(flag))
+        let mut bits = self.0;
+        std::iter::from_fn(move || {
+            let flag = *F::ALL.get(bits.trailing_zeros() as usize)?;
+            bits &= bits - 1;
+            Some(flag)
+        })
     }
 }
 

@@ -76,18 +76,32 @@ impl BlocklistService {
     }
 
     pub async fn measure_impact(&self) -> Infallible {
-        let (mut versions, mut watched) = (self.follow_versions(), None);
-        let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
-        loop {
-            tokio::select! {
-                _ = interval.tick() => self.impact.add_sample(self.intake.take_traffic()),
-                blocklist = versions.wait_for_next() => {
-                    let prefixes: Vec<IpNet> = blocklist.list_blocked().map(|e| e.prefix).collect();
-                    if watched.as_ref() != Some(&prefixes) {
-                        self.intake.set_watched_sources(watched.insert(prefixes).clone());
-                    }
-                }
+        let take_samples = async {
+            let mut interval = tokio::time::interval(SAMPLE_INTERVAL);
+            loop {
+                interval.tick().await;
+                self.impact.add_sample(self.intake.take_traffic());
             }
+        };
+        tokio::select! {
+            never = take_samples => never,
+            never = self.update_watched_sources() => never,
+        }
+    }
+
+    async fn update_watched_sources(&self) -> Infallible {
+        let (mut versions, mut watched) = (self.follow_versions(), None);
+        loop {
+            let (blocklist, intake) = (versions.wait_for_next().await, self.intake.clone());
+            let update = move || {
+                let prefixes: Vec<IpNet> =
+                    blocklist.list_blocked().map(|entry| entry.prefix).collect();
+                if watched.as_ref() != Some(&prefixes) {
+                    intake.set_watched_sources(prefixes.clone());
+                }
+                Some(prefixes)
+            };
+            watched = self.gateway.host.run_blocking(update).await;
         }
     }
 }

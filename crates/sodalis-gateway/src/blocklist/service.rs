@@ -357,19 +357,18 @@ impl BlocklistService {
                 (now.as_millisecond() as u64, settings.expiry_seconds * 1000);
             let first_unexpired_epoch =
                 consortium.get_epoch_at(now_millis.saturating_sub(expiry_millis));
-            let current = state
-                .restored_prefixes
-                .take()
-                .unwrap_or_else(|| previous.list_prefixes().collect());
+            // The prefixes are read only if the list is full.
+            let current: Box<dyn ExactSizeIterator<Item = IpNet>> =
+                match state.restored_prefixes.take() {
+                    Some(prefixes) => Box::new(prefixes.into_iter()),
+                    None => Box::new(previous.list_prefixes()),
+                };
             let listings =
                 state.listings.list_unexpired(first_unexpired_epoch, settings.min_members);
-            let mut blocklist = Blocklist::from_listings(
-                listings,
-                current.into_iter(),
-                &protected,
-                &settings,
-                |epoch| get_time_after(epoch, 0),
-            );
+            let mut blocklist =
+                Blocklist::from_listings(listings, current, &protected, &settings, |epoch| {
+                    get_time_after(epoch, 0)
+                });
             let ports =
                 state.reflection_ports.iter().filter(|(_, epoch)| **epoch >= first_unexpired_epoch);
             blocklist.summary.reflection_ports = ports.map(|(&port, _)| port).collect();
@@ -397,9 +396,11 @@ impl BlocklistService {
             let end_epoch = state.newest_epoch.map_or(Epoch(0), |epoch| epoch + 1);
             state.valid_millis =
                 now_millis..next_change.unwrap_or(Timestamp::MAX).as_millisecond() as u64;
-            (state, blocklist, first_unexpired_epoch.min(end_epoch)..end_epoch)
+            let mut action_counts = [0; Action::ALL.len()];
+            blocklist.entries.iter().for_each(|entry| action_counts[entry.action as usize] += 1);
+            (state, blocklist, action_counts, first_unexpired_epoch.min(end_epoch)..end_epoch)
         };
-        let (state, blocklist, epochs) = self.gateway.host.run_blocking(build).await;
+        let (state, blocklist, action_counts, epochs) = self.gateway.host.run_blocking(build).await;
         // An unknown list empties the outputs. So it is not the first one, unless the groups confirm
         // it, the entries in the outputs have expired, or one of them may have to be removed.
         let is_servable = match state.readiness {
@@ -412,11 +413,8 @@ impl BlocklistService {
             Readiness::Confirmed => true,
         };
         if is_servable || Instant::now() >= self.load_deadline {
-            for action in Action::ALL {
-                let count = blocklist.entries.iter().filter(|entry| entry.action == action).count();
-                self.action_gauges
-                    .get_or_create(&[("action", action.get_name())])
-                    .set(count as i64);
+            for (action, count) in Action::ALL.into_iter().zip(action_counts) {
+                self.action_gauges.get_or_create(&[("action", action.get_name())]).set(count);
             }
             self.entry_gauge.set(blocklist.entries.len() as i64);
             self.omitted_gauge.set(blocklist.summary.omitted_count as i64);

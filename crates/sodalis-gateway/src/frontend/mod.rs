@@ -5,6 +5,7 @@ mod events;
 mod lost_events;
 mod own_sources;
 mod past_lists;
+mod recent_results;
 mod timeline;
 mod updates;
 mod value;
@@ -23,9 +24,9 @@ use prometheus_client::registry::Registry;
 use sodalis_collector::intake::Intake;
 use sodalis_history::Store;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{Entry, EpochResult};
+use sodalis_protocol::ledger::EpochResult;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub(crate) use self::events::{EventFeed, EventHeader};
 pub(crate) use self::own_sources::OwnSource;
@@ -35,17 +36,12 @@ use self::timeline::Timeline;
 use self::value::ValueMeter;
 pub use self::webhook::WebhookSettings;
 pub(crate) use self::webhook::{Webhook, WebhookHealth};
-use crate::blocklist::{BlocklistService, Readiness};
+use crate::blocklist::BlocklistService;
 use crate::metrics::add_metric;
-use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
+use crate::results::ResultError;
 use crate::{Gateway, GatewayConfig};
 
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// With more results to read, the blocklist is updated before the statistics.
-const MAX_BACKLOG_EPOCHS: u64 = 8;
-/// After a start, the groups have this long to answer before the stored results are served without
-/// them. It is less than the time for which a request waits for the list.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The tasks of [`Frontend::run_tasks`] that run blocking jobs, besides outputs and webhooks.
 const BLOCKING_TASK_COUNT: usize = 8;
@@ -141,118 +137,6 @@ impl Frontend {
         let newest_epoch = self.gateway.get_ledger().get_head().next_epoch.get_previous();
         let genesis_epoch = self.gateway.get_consortium().get_genesis().next_epoch;
         genesis_epoch.max(self.blocklist.get_window_start(newest_epoch.unwrap_or_default()))
-    }
-
-    /// Returns what the list covers once it has all epochs before `next_epoch`.
-    fn find_readiness(&self, next_epoch: Epoch) -> Readiness {
-        let gateway = &self.gateway;
-        // The head is read last, because it may move until the catch-up ends.
-        let is_caught_up = gateway.check_catch_up().is_ok() && gateway.clock.is_synchronized();
-        if next_epoch < gateway.ledger.get_head().next_epoch {
-            Readiness::Loading
-        } else if is_caught_up {
-            Readiness::Confirmed
-        } else if gateway.check_groups().is_some() {
-            Readiness::Local
-        } else {
-            Readiness::Loading
-        }
-    }
-
-    /// Publishes the list of the epochs before `next_epoch`, unless the ledger has later ones. Until
-    /// the list is confirmed, it waits for either the confirmation or the next entry.
-    async fn publish_listings(&self, next_epoch: Epoch) {
-        let mut published = Readiness::Loading;
-        while next_epoch >= self.gateway.ledger.get_head().next_epoch {
-            if self.blocklist.is_confirmed() {
-                return self.blocklist.publish_results(Readiness::Confirmed).await;
-            }
-            let readiness = self.find_readiness(next_epoch);
-            if readiness > published {
-                self.blocklist.restore_first_epochs(&self.read_previous_entries().await).await;
-                self.blocklist.publish_results(readiness).await;
-                published = readiness;
-            }
-            if published == Readiness::Confirmed {
-                return;
-            }
-            sleep(CATCH_UP_CHECK_INTERVAL).await;
-        }
-    }
-
-    async fn follow_recent_results(&self) -> Infallible {
-        let _ = timeout(CATCH_UP_TIMEOUT, self.gateway.wait_for_catch_up()).await;
-        let ledger = self.gateway.get_ledger();
-        let mut cursor = EntryCursor::new(ledger, self.get_window_start());
-        let mut first_unlisted_epoch = cursor.get_next_epoch();
-        loop {
-            self.publish_listings(cursor.get_next_epoch()).await;
-            let entry = cursor.wait_for_next().await;
-            if entry.epoch < self.get_window_start() {
-                continue;
-            }
-            let head_epoch = ledger.get_head().next_epoch;
-            if entry.epoch + MAX_BACKLOG_EPOCHS < head_epoch && first_unlisted_epoch < head_epoch {
-                first_unlisted_epoch = self.replay_listings(first_unlisted_epoch).await;
-            }
-            let result = self.wait_in_window(&entry, || self.gateway.load_result(&entry)).await;
-            if entry.epoch >= first_unlisted_epoch {
-                self.add_listings(&mut first_unlisted_epoch, entry.epoch, result.clone()).await;
-            }
-            if let Some(result) = result {
-                self.own_sources.add_result(&result, self.blocklist.get_window_start(entry.epoch));
-                self.timeline.add_result(
-                    self.gateway.summarize_entry(&entry),
-                    &result,
-                    &self.gateway,
-                );
-            }
-        }
-    }
-
-    /// Publishes the blocklist of the results from `next_epoch` to the head, and returns the epoch
-    /// after them. In an outbreak, most sources have no host, and the blocklist needs none of those.
-    async fn replay_listings(&self, mut next_epoch: Epoch) -> Epoch {
-        let (ledger, settings) = (self.gateway.get_ledger(), &self.blocklist.settings);
-        let mut cursor = EntryCursor::new(ledger, next_epoch.max(self.get_window_start()));
-        while cursor.get_next_epoch() < ledger.get_head().next_epoch {
-            let entry = cursor.wait_for_next().await;
-            if entry.epoch >= self.get_window_start() {
-                let load = || self.gateway.load_sources(&entry, settings.include_prefixes);
-                let result = self.wait_in_window(&entry, load).await;
-                self.add_listings(&mut next_epoch, entry.epoch, result).await;
-            }
-        }
-        self.publish_listings(next_epoch).await;
-        next_epoch
-    }
-
-    /// Gives the blocklist the `result` of `epoch`, or tells it which epochs it lacks.
-    async fn add_listings(
-        &self,
-        next_epoch: &mut Epoch,
-        epoch: Epoch,
-        result: Option<Arc<EpochResult>>,
-    ) {
-        if let Some(previous) = epoch.get_previous().filter(|previous| *previous >= *next_epoch) {
-            self.blocklist.skip_epoch(previous).await;
-        }
-        match result {
-            Some(result) => self.blocklist.add_result(result).await,
-            None => self.blocklist.skip_epoch(epoch).await,
-        }
-        *next_epoch = epoch + 1;
-    }
-
-    /// Like [`Self::wait_for_result`], for as long as the sources of `entry` can be listed.
-    async fn wait_in_window<F: Future<Output = Result<Arc<EpochResult>, ResultError>>>(
-        &self,
-        entry: &Entry,
-        load: impl Fn() -> F,
-    ) -> Option<Arc<EpochResult>> {
-        let end_epoch = entry.epoch + self.blocklist.get_window_epoch_count();
-        let expiry = self.gateway.ledger.wait_for_epoch(end_epoch);
-        self.wait_for_result("the blocklist", load, expiry).await
     }
 
     /// Repeats `load` while the findings are still to be downloaded, which `/healthz` reports.

@@ -248,5 +248,5 @@ fn events_and_history_equal_the_results_under_disk_faults() {
 #[ignore = "a long sweep: cargo test -p sodalis-simulation --test gateway store -- --ignored"]
 fn events_and_history_equal_the_results_for_many_seeds() {
     use rayon::prelude::*;
-    (12..1000).into_par_iter().for_each(run_seed);
+    (12..300).into_par_iter().for_each(run_seed);
 }

@@ -1,0 +1,131 @@
+//! Gives the unexpired results to the blocklist, and then to the statistics.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sodalis_protocol::Epoch;
+use sodalis_protocol::ledger::{Entry, EpochResult};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Frontend;
+use crate::blocklist::Readiness;
+use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
+
+/// After a start, the groups have this long to answer before the stored results are served without
+/// them. It is less than the time for which a request waits for the list.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Frontend {
+    pub(super) async fn follow_recent_results(&self) -> Infallible {
+        let _ = timeout(CATCH_UP_TIMEOUT, self.gateway.wait_for_catch_up()).await;
+        let (sender, receiver) = watch::channel(Epoch(0));
+        tokio::select! {
+            never = self.update_listings(sender) => never,
+            never = self.update_statistics(receiver) => never,
+        }
+    }
+
+    /// Decodes only what the blocklist needs: in an outbreak, most sources have no host.
+    /// `first_unlisted_epoch` follows the published list.
+    async fn update_listings(&self, first_unlisted_epoch: watch::Sender<Epoch>) -> Infallible {
+        let mut next_epoch = self.get_window_start();
+        let mut cursor = EntryCursor::new(&self.gateway.ledger, next_epoch);
+        loop {
+            self.publish_listings(cursor.get_next_epoch(), &first_unlisted_epoch).await;
+            let entry = cursor.wait_for_next().await;
+            if entry.epoch < self.get_window_start() {
+                continue;
+            }
+            if let Some(skipped) = entry.epoch.get_previous().filter(|&epoch| epoch >= next_epoch) {
+                self.blocklist.skip_epoch(skipped).await;
+            }
+            let load =
+                || self.gateway.load_sources(&entry, self.blocklist.settings.include_prefixes);
+            match self.wait_in_window("the blocklist", &entry, load).await {
+                Some(result) => self.blocklist.add_result(result).await,
+                None => self.blocklist.skip_epoch(entry.epoch).await,
+            }
+            next_epoch = entry.epoch + 1;
+        }
+    }
+
+    async fn update_statistics(
+        &self,
+        mut first_unlisted_epoch: watch::Receiver<Epoch>,
+    ) -> Infallible {
+        let mut cursor = EntryCursor::new(&self.gateway.ledger, self.get_window_start());
+        loop {
+            let entry = cursor.wait_for_next().await;
+            // The sender lives as long as this future.
+            let _ = first_unlisted_epoch.wait_for(|&epoch| epoch > entry.epoch).await;
+            let load = || self.gateway.load_result(&entry);
+            if entry.epoch >= self.get_window_start()
+                && let Some(result) = self.wait_in_window("the dashboard", &entry, load).await
+            {
+                self.own_sources.add_result(&result, self.blocklist.get_window_start(entry.epoch));
+                self.timeline.add_result(
+                    self.gateway.summarize_entry(&entry),
+                    &result,
+                    &self.gateway,
+                );
+            }
+        }
+    }
+
+    /// Returns what the list covers once it has all epochs before `next_epoch`.
+    fn find_readiness(&self, next_epoch: Epoch) -> Readiness {
+        let gateway = &self.gateway;
+        // The head is read last, because it may move until the catch-up ends.
+        let is_caught_up = gateway.check_catch_up().is_ok() && gateway.clock.is_synchronized();
+        if next_epoch < gateway.ledger.get_head().next_epoch {
+            Readiness::Loading
+        } else if is_caught_up {
+            Readiness::Confirmed
+        } else if gateway.check_groups().is_some() {
+            Readiness::Local
+        } else {
+            Readiness::Loading
+        }
+    }
+
+    /// Publishes the list of the epochs before `next_epoch`, unless the ledger has later ones. Until
+    /// the list is confirmed, it waits for either the confirmation or the next entry.
+    async fn publish_listings(
+        &self,
+        next_epoch: Epoch,
+        first_unlisted_epoch: &watch::Sender<Epoch>,
+    ) {
+        let mut published = Readiness::Loading;
+        while next_epoch >= self.gateway.ledger.get_head().next_epoch {
+            if self.blocklist.is_confirmed() {
+                published = Readiness::Confirmed;
+                self.blocklist.publish_results(published).await;
+            } else if let readiness = self.find_readiness(next_epoch)
+                && readiness > published
+            {
+                published = readiness;
+                self.blocklist.restore_first_epochs(&self.read_previous_entries().await).await;
+                self.blocklist.publish_results(published).await;
+            }
+            first_unlisted_epoch.send_replace(next_epoch);
+            if published == Readiness::Confirmed {
+                return;
+            }
+            sleep(CATCH_UP_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Like [`Self::wait_for_result`], for as long as the sources of `entry` can be listed.
+    async fn wait_in_window<F: Future<Output = Result<Arc<EpochResult>, ResultError>>>(
+        &self,
+        consumer: &'static str,
+        entry: &Entry,
+        load: impl Fn() -> F,
+    ) -> Option<Arc<EpochResult>> {
+        let end_epoch = entry.epoch + self.blocklist.get_window_epoch_count();
+        let expiry = self.gateway.ledger.wait_for_epoch(end_epoch);
+        self.wait_for_result(consumer, load, expiry).await
+    }
+}
