@@ -1,11 +1,11 @@
 # The ledger stalls if a group stops after the other two have committed
 
-**Open. No protocol avoids it while one group may lie and an epoch has one result.**
+**Fixed for four groups by the [agreement protocol](agreement.md). Among three, no protocol avoids it while one group may lie and an epoch has one result.**
 
 - **Found by** the [review of faulty parties](faulty-parties.md), and reproduced by an independent model that checked clients' histories.
 - **Symptom:** no entry for that epoch or any later one until the group returns.
 - **Cause:** a group that has voted never aborts, and two equal commits justify neither entry.
-- **Test:** `epoch_ends_although_a_group_stops_after_the_other_two_have_committed` in `sodalis-simulation/tests/data_plane/storage.rs`, expected to fail.
+- **Test:** `group_that_stops_after_two_votes_delays_the_result_only_among_three_groups` in `sodalis-simulation/tests/data_plane/storage.rs`.
 
 ## Why some stall must remain
 

@@ -1,5 +1,7 @@
 # The epoch protocol
 
+This is the protocol of releases 0.1.0 to 0.3.0. [Agreement](agreement.md) replaced its manifest, vote and signature rules.
+
 ## Problem
 
 Three groups under distrusting operators must agree on who contributed to an epoch and on its one

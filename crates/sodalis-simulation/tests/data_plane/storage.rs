@@ -19,7 +19,8 @@ use sodalis_submitter::Submission;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::{
-    Cluster, EPOCH, MEMBER_COUNT, assert_error_contains, run_cluster_test, run_test_with_voters,
+    Cluster, EPOCH, MEMBER_COUNT, assert_error_contains, run_cluster_test, run_four_group_test,
+    run_test_with_voters,
 };
 
 const GROUP_A: [&str; 3] = ["a1", "a2", "a3"];
@@ -284,8 +285,10 @@ fn corrupt_shares_are_refetched_or_fail_the_epoch() {
     for corrupt_groups in [&[A][..], &[A, B]] {
         run_cluster_test(0, 3, async |cluster| {
             let submissions = cluster.create_submissions();
+            block_method(&cluster, DeliverMessages::METHOD);
             cluster.submit_all(&submissions, &[A, B]).await;
             corrupt_groups.iter().for_each(|group| corrupt_shares(&cluster, *group));
+            cluster.set_interceptor(|_, _, _| Ok(()));
             submissions.iter().for_each(|submission| drop(cluster.start_upload(submission, &[C])));
             if corrupt_groups.len() == 1 {
                 cluster.expect_correct_result().await;
@@ -371,11 +374,10 @@ fn node_without_a_majority_deletes_the_shares_of_an_epoch_that_has_ended() {
     }
 }
 
-/// Known issue: a group that has committed never aborts, and two commits justify no entry.
+/// Two of three groups that have voted for a result can neither certify it nor justify a failure.
 #[test]
-#[should_panic(expected = "the epoch is not final")]
-fn epoch_ends_although_a_group_stops_after_the_other_two_have_committed() {
-    run_cluster_test(0, 3, async |cluster| {
+fn group_that_stops_after_two_votes_delays_the_result_only_among_three_groups() {
+    let stop_group_c = async |cluster: &Cluster| {
         cluster.set_interceptor(|machine, method, _| {
             let is_blocked =
                 method == StoreBody::METHOD && machine.identity.party == Party::Group(C);
@@ -384,7 +386,18 @@ fn epoch_ends_although_a_group_stops_after_the_other_two_have_committed() {
         let _uploads = cluster.start_all_uploads();
         sleep(Duration::from_secs(2)).await;
         ["c1", "c2"].iter().for_each(|node| cluster.get_machine(node).kill_process());
-        cluster.wait_for_entry().await;
+    };
+    run_four_group_test(0, async |cluster| {
+        stop_group_c(&cluster).await;
+        cluster.expect_correct_result().await;
+    });
+    run_cluster_test(0, 3, async |cluster| {
+        stop_group_c(&cluster).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.get_state(A).get_head().next_epoch, EPOCH);
+        cluster.set_interceptor(|_, _, _| Ok(()));
+        ["c1", "c2"].iter().for_each(|node| cluster.get_machine(node).start_process());
+        cluster.expect_correct_result().await;
     });
 }
 

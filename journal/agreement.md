@@ -1,0 +1,46 @@
+# Agreement among three or four groups
+
+## Problem
+
+Until 0.3.0, every result needed all three groups. With one stopped, every epoch failed, and a stop at the wrong instant
+[stalled the ledger](bug-ledger-stall.md). A fourth group helps only if any three can decide. Then the write-once rules of the
+[old protocol](epoch-protocol.md) are not enough: two sets of three groups can build different manifests, and split votes can block each other for ever.
+
+The groups now run a PBFT-style protocol twice in each epoch. [The manual](../docs/internals/agreement.md) has its rules. It is written in the
+I/O-free planner and not on a consensus library, because a group's statements must survive its own Raft failovers.
+
+## Where the first design was wrong
+
+The design was written before the code, and a separate model had checked one instance of it. The simulation then found these problems.
+The times are from the close to the result, in virtual time, for three groups and 15 members (`--test fault_latency`). A healthy epoch takes 1.19 s.
+
+| Case | First design | Change | After |
+| --- | --- | --- | --- |
+| One member's link is too slow, first two epochs | 5.6 s | Only one of *four* groups waits 2 s more for a certificate. Among three there is no spare to wait for. | 3.6 s |
+| The same, later epochs | 5.5 s for ever | Only a certificate restores the wait for a straggler. | 1.15 s |
+| A Raft leader is paused just as the certificates arrive | 2.38 s | A group also seals what two other groups have sealed. | 1.94 s |
+
+- **The straggler.** The group that gets only seeds accepts a slow member at once, although no certificate ever forms. Counting that acceptance as a timely
+  upload made the group wait in every epoch. But a straggler that has recovered can get no certificate if groups stop accepting at the decision. So a node now signs an acceptance
+  after the decision too, until the seal deadline. That needs no record, because it can affect no manifest.
+- **The paused leader.** The gateways' polls carried the certificates to the paused node, and timed out twice. The other two seals had been there for a second.
+  The same rule brought five members that cannot reach one group to 1.1 to 1.4 s, where 0.3.0 waited for the seal deadline of 3 s.
+- **A restart among three groups.** The designed fence would fail every epoch in which one of three groups restarts, which 0.3.0 tolerated. A fenced group now takes part if both others
+  have reported since its restart that they are not fenced. Their old seals would not do as evidence, because a faulty group could replay them to two groups that have both been rolled back.
+- **A key rotation during an outage stalled the ledger.** Two restarted groups waited for the third before they signed anything for the fenced epochs, but they decided
+  the failure of the next one with a key that the missed version replaces. That certificate stayed in their logs, and nobody could verify it afterwards. A group now signs no outcome at all until its ledger is refilled.
+- **Fenced epochs blocked the ledger for 20 s,** also at a consortium's first start. The groups now abort as soon as two report a fence and none relays a decision.
+
+## Other decisions
+
+These were chosen by reasoning, and not measured against their alternatives.
+
+- **Statements name a value by its hash.** The log of a normal epoch is then as large for 20 members as for 5, apart from one `Accept` and one `Certify` for each.
+  A receiver reports the manifests that it has, and the sender omits them.
+- **Seals carry no certificates.** With them, a seal of 2,000 members would have about 470 KB. A submission in two seals is vouched for by an honest group, so only the
+  differences need certificates. This costs one more hop when the seals differ.
+- **No statement has a field for the configuration's hash.** The manifest's hash covers it. A lock also holds across versions, which is the safer side.
+- **Seals and votes are relayed only inside a proposal.** Every honest group sends its own to all, so the honest ones alone make a value valid.
+- **A proposal is a record.** Otherwise a new Raft leader could not justify it after a faulty group has withdrawn its statements.
+- **View 0 ends at once if no certificate is possible any more,** and timeouts stop doubling at 32 s.
+- **0.3.0's records are applied by their old rules,** because `SealWithManifest` and the abbreviated records depend on the state and cannot be converted one by one.
