@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_consensus::ReplicaStatus;
+use sodalis_protocol::agreement::AgreementRecord;
 use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
     StatementSigner, StatementStore, Timeline, TimelineRecorder, ViewTimers,
@@ -176,6 +177,7 @@ async fn propose_records(
                 let plan = planner.create_plan();
                 (queue, view_timers) = (planner.update_queue(), plan.view_timers);
                 body_fetches.update_tasks(context, &plan.missing_bodies);
+                log_view_changes(&plan.records);
                 publish_adopted_entries(context, &plan.records);
                 records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
             }
@@ -194,6 +196,14 @@ async fn propose_records(
             Ok(()) = observation_changes.changed() => {}
             Ok(()) = views.changed() => {}
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
+        }
+    }
+}
+
+fn log_view_changes(records: &[Record]) {
+    for record in records {
+        if let Record::Agree { instance, record: AgreementRecord::EnterView(view) } = record {
+            tracing::info!(epoch = %instance.epoch, subject = ?instance.subject, view, "entering a later view");
         }
     }
 }
