@@ -1,6 +1,7 @@
 //! One Raft group by itself, which replicates a list of numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ struct Observations {
     replicas: Mutex<BTreeMap<Name, Weak<Replica<History>>>>,
     /// The longest history that any replica has shown.
     longest_history: Mutex<Arc<History>>,
+    is_time_confirmed: AtomicBool,
 }
 
 impl RaftGroup {
@@ -69,6 +71,11 @@ impl RaftGroup {
             machines: names.into_iter().map(add_machine).collect(),
             observed,
         }
+    }
+
+    /// Lets a majority restart while the other voters are absent. An old disk can then lose records.
+    pub fn confirm_time(&self) {
+        self.observed.is_time_confirmed.store(true, Ordering::Relaxed);
     }
 
     /// Starts every stopped process, and waits until all have caught up.
@@ -172,12 +179,6 @@ pub fn create_replica_config(machine: &Machine, voters: BTreeMap<Name, String>) 
     }
 }
 
-/// Returns a clock with which no majority restarts while a voter is absent, so that no committed record
-/// is ever lost.
-pub fn create_unconfirmed_clock() -> ConfirmedClock {
-    Arc::new(|| Box::pin(std::future::ready(None)))
-}
-
 async fn run_replica(
     process: Arc<Process>,
     voters: BTreeMap<Name, String>,
@@ -187,13 +188,18 @@ async fn run_replica(
     let config = create_replica_config(machine, voters);
     let length_at_start = observed.longest_history.lock().0.len();
     let mut router = process.create_router();
+    let (world, observations) = (machine.world.clone(), observed.clone());
+    let clock: ConfirmedClock = Arc::new(move || {
+        let is_confirmed = observations.is_time_confirmed.load(Ordering::Relaxed);
+        Box::pin(std::future::ready(is_confirmed.then(|| world.get_unix_millis())))
+    });
     let replica = Replica::start_raft(
         process.clone(),
         process.create_client(),
         &mut router,
         config,
         History::default(),
-        create_unconfirmed_clock(),
+        clock,
     )
     .expect("the configuration is valid");
     process.serve_requests(router);

@@ -1,5 +1,8 @@
 //! What one Raft group tolerates, in virtual time.
 
+#[path = "raft/restarts.rs"]
+mod restarts;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;

@@ -1,5 +1,7 @@
 //! Groups that lose their Raft logs, and start from a backup of the ledger or from nothing.
 
+#[path = "restore/four_groups.rs"]
+mod four_groups;
 #[path = "restore/learners.rs"]
 mod learners;
 #[path = "restore/lost_versions.rs"]

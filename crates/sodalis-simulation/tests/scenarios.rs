@@ -29,6 +29,26 @@ fn loss_of_one_node_in_each_group_fails_no_epoch_and_leaves_out_no_member() {
 }
 
 #[test]
+fn loss_of_one_of_four_groups_fails_no_epoch_and_leaves_out_no_member() {
+    check_scenario(Scenario::GroupLoss, 2);
+}
+
+#[test]
+fn degradation_of_one_of_four_groups_fails_no_epoch() {
+    check_scenario(Scenario::GroupDegradation, 1);
+}
+
+#[test]
+fn loss_of_a_leader_while_one_of_four_groups_is_down_fails_no_epoch() {
+    check_scenario(Scenario::GroupAndLeaderLoss, 1);
+}
+
+#[test]
+fn announced_maintenance_delays_no_result() {
+    check_scenario(Scenario::Maintenance, 1);
+}
+
+#[test]
 fn degraded_node_in_each_group_fails_no_epoch() {
     check_scenario(Scenario::NodeDegradation, 1);
 }

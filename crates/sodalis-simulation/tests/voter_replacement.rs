@@ -7,9 +7,7 @@ use std::time::Duration;
 use sodalis_consensus::{Replica, ReplicaConfig};
 use sodalis_protocol::Name;
 use sodalis_simulation::faults::Fault;
-use sodalis_simulation::raft_group::{
-    History, RaftGroup, create_replica_config, create_unconfirmed_clock,
-};
+use sodalis_simulation::raft_group::{History, RaftGroup, create_replica_config};
 use sodalis_simulation::world::{Machine, World, run_simulation};
 use tokio::time::sleep;
 
@@ -30,7 +28,7 @@ fn start_replacement(group: &RaftGroup, voters: BTreeMap<Name, String>) -> Arc<M
                 &mut router,
                 config,
                 state,
-                create_unconfirmed_clock(),
+                Arc::new(|| Box::pin(std::future::ready(None))),
             );
             process.serve_requests(router);
             let replica = replica.unwrap();

@@ -8,7 +8,7 @@ use sodalis_protocol::agreement::Instance;
 use sodalis_protocol::ledger::{ChainHead, Status};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, Gap, Triple};
+use sodalis_protocol::{Consortium, Epoch, Gap};
 
 use super::RESULT_TIMEOUT;
 use super::history::{Delivery, History};
@@ -34,8 +34,11 @@ macro_rules! ensure {
     };
 }
 
-/// A receipt is permanent, and an acknowledged submission is counted unless its epoch fails.
-fn check_acknowledged_submissions(history: &History, _: &Consortium) -> Result<(), String> {
+/// A receipt is permanent, and a submission with three receipts is counted unless its epoch fails.
+fn check_acknowledged_submissions(
+    history: &History,
+    consortium: &Consortium,
+) -> Result<(), String> {
     if let Some((epoch, member, group)) = history.verdicts.find_conflict() {
         return Err(format!("epoch {epoch}: group {group} gave {member} two different receipts"));
     }
@@ -56,12 +59,10 @@ fn check_acknowledged_submissions(history: &History, _: &Consortium) -> Result<(
         let Some(manifest) = entry.outcome.get_manifest() else { continue };
         let epoch = entry.epoch;
         for member in history.deliveries.keys() {
-            let verdicts = Triple::ABC
-                .get_groups()
-                .map(|group| history.verdicts.get_values(&(epoch, member.clone(), group)).first());
-            let accepted_count =
-                verdicts.iter().flatten().filter(|verdict| ***verdict == Verdict::Accepted).count();
-            let refused_count = verdicts.iter().flatten().count() - accepted_count;
+            let verdicts = (consortium.get_groups().into_iter())
+                .filter_map(|it| history.verdicts.get_values(&(epoch, member.clone(), it)).first());
+            let accepted_count = verdicts.clone().filter(|&&it| it == Verdict::Accepted).count();
+            let refused_count = verdicts.count() - accepted_count;
             let is_counted = manifest.contributors.contains_key(member);
             ensure!(
                 is_counted || accepted_count < 3,

@@ -150,9 +150,11 @@ impl History {
         }
     }
 
+    /// Includes a submission that three of four groups have secured.
     fn is_acknowledged(&self, epoch: Epoch, member: &Name) -> bool {
         let get_verdicts = |group| self.verdicts.get_values(&(epoch, member.clone(), group));
-        GroupSet::THREE.into_iter().all(|group| get_verdicts(group).contains(&Verdict::Accepted))
+        let has_accepted = |group: &GroupId| get_verdicts(*group).contains(&Verdict::Accepted);
+        GroupSet::FOUR.into_iter().filter(has_accepted).count() >= 3
     }
 
     /// Returns the members that are healthy at least at times.

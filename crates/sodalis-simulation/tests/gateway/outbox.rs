@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Loss, LossCause, Party};
-use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::run_simulation;
 use sodalis_submitter::Inclusion;
 use tokio::time::sleep;
@@ -106,31 +104,6 @@ fn first_answer_after_the_result_has_the_final_state() {
         let first_answer = gateway.find_settled_submission(FIRST_EPOCH).await.unwrap();
         fixture.sleep_until(FIRST_EPOCH, 9000).await;
         assert_eq!(first_answer, Some(fixture.get_record(FIRST_EPOCH).await));
-    });
-}
-
-/// Known issue: a gateway that is cut off cannot tell a final epoch from an open one.
-#[test]
-#[should_panic(expected = "the state of a final epoch has changed")]
-fn state_at_an_isolated_gateway_is_fixed_once_the_groups_have_the_result() {
-    run_simulation(0, async |world| {
-        let delay = [("c", Behavior::Delay(Duration::from_secs(2)))];
-        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(delay));
-        fixture.sleep_until(FIRST_EPOCH, 1000).await;
-        let (gateway, machine) = (fixture.get_gateway(), fixture.get_machine("m01"));
-        let read_record =
-            async || gateway.find_settled_submission(FIRST_EPOCH).await.unwrap().unwrap();
-        let isolation = Fault::Isolation.inject_into(&machine, Duration::from_secs(1));
-        let ((), first) = tokio::join!(biased; isolation, async {
-            fixture.finalize_epoch(Some(read_record().await.submission_id)).await;
-            fixture.state.lock().behaviors.insert("c", Behavior::Answer(Verdict::Accepted));
-            sleep(Duration::from_millis(500)).await;
-            read_record().await
-        });
-        fixture.sleep_until(FIRST_EPOCH, 9000).await;
-        let last = read_record().await;
-        assert_eq!([first.inclusion, last.inclusion], [None, Some(Inclusion::Included)]);
-        assert_eq!(first.get_state(), last.get_state(), "the state of a final epoch has changed");
     });
 }
 

@@ -1,0 +1,76 @@
+//! Starts and restores in a consortium of four groups.
+
+use rayon::prelude::*;
+use sodalis_protocol::GroupId::{A, B, C, D};
+
+use super::*;
+
+fn check_four_groups(test: impl AsyncFnOnce(&Cluster)) {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        test(&Cluster::start_machines(&world, ClusterShape::SMALLEST)).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn new_consortium_publishes_before_its_fourth_group_has_ever_run() {
+    [A, D].into_par_iter().for_each(|group| {
+        check_four_groups(async |cluster| {
+            cluster.nodes[group].iter().for_each(|node| node.kill_process());
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            cluster.nodes[group].iter().for_each(Machine::start_process);
+            cluster.wait_until_unfenced(group).await;
+            cluster.nodes[B].iter().for_each(|node| node.kill_process());
+            cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 2).await;
+        });
+    });
+}
+
+#[test]
+fn group_that_restarts_with_wrong_clocks_is_fenced_for_exactly_the_closed_epochs() {
+    [-3_600_000, 3_600_000].into_par_iter().for_each(|offset_millis| {
+        check_four_groups(async |cluster| {
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            for node in &cluster.nodes[A] {
+                node.kill_process();
+                node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            }
+            cluster.nodes[A].iter().for_each(Machine::start_process);
+            cluster.check_promises(FIRST_EPOCH..FIRST_EPOCH + 3).await;
+            let state = cluster.find_node(&cluster.nodes[A][0]).unwrap().get_state();
+            assert_eq!(state.get_fence().find_end_epoch(), Some(FIRST_EPOCH + 2));
+        });
+    });
+}
+
+/// Group d misses the last epochs, so its ledger proves nothing even if it has run throughout.
+#[test]
+fn restored_groups_change_no_result_that_only_the_gateways_have() {
+    let cases: [&[GroupId]; 3] = [&[A, B], &[A, B, C], &[A, B, C, D]];
+    cases.into_par_iter().for_each(|restored_groups| {
+        check_four_groups(async |cluster| {
+            let pause_group_d = |is_paused| {
+                cluster.nodes[D]
+                    .iter()
+                    .for_each(|node| node.conditions.send_modify(|it| it.is_paused = is_paused));
+            };
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            sleep(Duration::from_secs(1)).await;
+            let backup = back_up_ledger(&cluster.nodes.a[0]);
+            pause_group_d(true);
+            cluster.wait_for_result(FIRST_EPOCH + 3).await;
+            sleep(Duration::from_secs(1)).await;
+            let expected = cluster.list_results(&cluster.gateways[0]);
+            cluster.gateways.iter().for_each(|gateway| gateway.kill_process());
+            let nodes = list_nodes(cluster, restored_groups);
+            nodes.iter().for_each(|node| restore_ledger(node, &backup));
+            sleep(Duration::from_secs(30)).await;
+            pause_group_d(false);
+            nodes.iter().for_each(Machine::start_process);
+            sleep(Duration::from_secs(30)).await;
+            cluster.gateways.iter().for_each(Machine::start_process);
+            check_continuation(cluster, &cluster.gateways[0], &expected).await;
+        });
+    });
+}
