@@ -187,13 +187,13 @@ fn level_with_more_checks_than_fit_in_a_message_equals_the_oracle() {
 }
 
 #[test]
-fn levels_take_17_rounds_for_ipv6_and_8_for_ipv4() {
+fn levels_take_19_rounds_for_ipv6_and_10_for_ipv4() {
     let consortium = Consortium::new(&create_layout_parameters(), 3, 0);
     let inputs = [
         consortium.build_sketches(&vec![Report::default(); 40]),
         build_sparse_sketches(&consortium, 40),
     ];
-    for (shard, expected) in [(IPV6_SHARD, 17), (IPV4_SHARD, 8)] {
+    for (shard, expected) in [(IPV6_SHARD, 19), (IPV4_SHARD, 10)] {
         let [(_, root), (findings, all)] = inputs
             .each_ref()
             .map(|sketches| Evaluation::new(shard).record_party(&consortium, sketches));

@@ -32,7 +32,7 @@ fn defaults_list_hosts_and_protect_infrastructure() {
     let protected = ["45.0.3.4", "12.1.1.1", "8.8.8.8", "198.41.0.4", "2001:500:2::1", "10.1.1.1"];
     let mut sources = Vec::from_iter(protected.map(create_scanner));
     sources.extend(["11.0.0.1", "2a00:1::1"].map(create_scanner));
-    sources.push(Source { hosts: Vec::new(), ..create_scanner("11.0.1.1") });
+    sources.push(create_scanner("11.0.1.1").select_hosts(|_| false));
     gateway.publish_sources(sources);
 
     assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "2a00:1::/64"]);
@@ -193,7 +193,7 @@ fn replay_of_a_long_backlog_gives_the_same_list_and_all_statistics() {
     for (settings, entry_count) in [("", 12), ("blocklist.include_prefixes = true", 13)] {
         let gateway = TestGateway::start_gateway(settings);
         let mut sources = create_scanners(13);
-        sources[0].hosts.clear();
+        sources[0] = sources[0].select_hosts(|_| false);
         for index in 1..=12 {
             gateway.publish_sources(vec![sources[0].clone(), sources[index].clone()]);
         }
