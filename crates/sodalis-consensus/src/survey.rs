@@ -74,7 +74,14 @@ impl Survey {
             |report: &LogReport| report.log.last_log_id.as_ref().is_some_and(|id| id.index > 0);
         self.get_highest_log().membership.voter_ids().any(|voter| voter == self.own_id)
             && self.is_true_of_majority(has_log)
-            && self.reports.values().all(|report| !report.has_leader)
+            && self.reports.values().all(|report| !self.has_working_leader(report))
+    }
+
+    /// A leader without a majority still sends heartbeats, so its own report overrules its followers'.
+    fn has_working_leader(&self, report: &LogReport) -> bool {
+        let leader =
+            report.log.vote.as_ref().and_then(|it| self.reports.get(&it.leader_id.node_id));
+        report.has_leader && leader.is_none_or(|leader| leader.has_leader)
     }
 
     /// Returns whether this node and every other configured voter have no log, and agree on who the

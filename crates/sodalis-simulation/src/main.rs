@@ -1,10 +1,8 @@
 //! Runs seeds of a scenario, or measures a simulated cluster.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::ops::Range;
 use std::process::ExitCode;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::{Parser, Subcommand, ValueEnum};
@@ -16,15 +14,12 @@ use sodalis_simulation::cluster::targets::{
 use sodalis_simulation::faults::{Fault, Slowness};
 use sodalis_simulation::world::{RunReport, Traffic, World};
 use sodalis_simulation::{Scenario, run_seeds};
-use tokio::time::Instant;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::format::Writer;
 
 const SEVERITY_STEP_COUNT: u32 = 10;
 const PHASES: [&str; 2] = ["slowest gateway, first two epochs", "slowest gateway, later epochs"];
 
-/// Runs seeded simulations and prints the seeds that break a promise. With one seed, RUST_LOG
-/// selects the log output of the simulated processes.
+/// Runs seeded simulations and prints the seeds that break a promise. RUST_LOG selects the log
+/// output of the simulated processes, which is readable only for a single seed.
 #[derive(Parser)]
 #[command(args_conflicts_with_subcommands = true)]
 struct Arguments {
@@ -69,22 +64,8 @@ enum Command {
     },
 }
 
-/// Writes the virtual time since the first log line.
-fn write_virtual_time(writer: &mut Writer<'_>) -> fmt::Result {
-    static START_TIME: OnceLock<Instant> = OnceLock::new();
-    write!(writer, "{:8.3}", START_TIME.get_or_init(Instant::now).elapsed().as_secs_f64())
-}
-
 fn main() -> ExitCode {
     let Arguments { scenario, command, seed, count, groups } = Arguments::parse();
-    if count == 1 && std::env::var_os(EnvFilter::DEFAULT_ENV).is_some() {
-        tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::from_default_env())
-            .with_timer(write_virtual_time as fn(&mut Writer<'_>) -> fmt::Result)
-            .with_ansi(false)
-            .with_target(false)
-            .init();
-    }
     let reports = match command {
         None => scenario.run_seeds(seed..seed + count, groups),
         Some(Command::Measure { condition, plan }) => {

@@ -3,6 +3,7 @@
 mod capacity;
 mod disk;
 mod file;
+mod logging;
 mod machine;
 mod message_size;
 mod network;
@@ -91,6 +92,7 @@ pub struct RunReport {
 
 /// Runs `scenario` in virtual time.
 pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport {
+    logging::enable_logging();
     let runtime = task_spans::inherit_spans(&mut Builder::new_current_thread())
         .enable_time()
         .start_paused(true)

@@ -45,32 +45,43 @@ fn group_that_restarts_with_wrong_clocks_is_fenced_for_exactly_the_closed_epochs
 }
 
 /// Group d misses the last epochs, so its ledger proves nothing even if it has run throughout.
-#[test]
-fn restored_groups_change_no_result_that_only_the_gateways_have() {
-    let cases: [&[GroupId]; 3] = [&[A, B], &[A, B, C], &[A, B, C, D]];
-    cases.into_par_iter().for_each(|restored_groups| {
-        check_four_groups(async |cluster| {
-            let pause_group_d = |is_paused| {
-                cluster.nodes[D]
-                    .iter()
-                    .for_each(|node| node.conditions.send_modify(|it| it.is_paused = is_paused));
-            };
-            cluster.wait_for_result(FIRST_EPOCH + 1).await;
-            sleep(Duration::from_secs(1)).await;
-            let backup = back_up_ledger(&cluster.nodes.a[0]);
-            pause_group_d(true);
-            cluster.wait_for_result(FIRST_EPOCH + 3).await;
-            sleep(Duration::from_secs(1)).await;
-            let expected = cluster.list_results(&cluster.gateways[0]);
-            cluster.gateways.iter().for_each(|gateway| gateway.kill_process());
-            let nodes = list_nodes(cluster, restored_groups);
-            nodes.iter().for_each(|node| restore_ledger(node, &backup));
-            sleep(Duration::from_secs(30)).await;
-            pause_group_d(false);
-            nodes.iter().for_each(Machine::start_process);
-            sleep(Duration::from_secs(30)).await;
-            cluster.gateways.iter().for_each(Machine::start_process);
-            check_continuation(cluster, &cluster.gateways[0], &expected).await;
-        });
+fn check_restore_without_gateways(restored_groups: &[GroupId]) {
+    check_four_groups(async |cluster| {
+        let pause_group_d = |is_paused| {
+            cluster.nodes[D]
+                .iter()
+                .for_each(|node| node.conditions.send_modify(|it| it.is_paused = is_paused));
+        };
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        pause_group_d(true);
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        sleep(Duration::from_secs(1)).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        cluster.gateways.iter().for_each(|gateway| gateway.kill_process());
+        let nodes = list_nodes(cluster, restored_groups);
+        nodes.iter().for_each(|node| restore_ledger(node, &backup));
+        sleep(Duration::from_secs(30)).await;
+        pause_group_d(false);
+        nodes.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(30)).await;
+        cluster.gateways.iter().for_each(Machine::start_process);
+        check_continuation(cluster, &cluster.gateways[0], &expected).await;
     });
+}
+
+#[test]
+fn two_restored_groups_change_no_result_while_the_gateways_are_down() {
+    check_restore_without_gateways(&[A, B]);
+}
+
+#[test]
+fn three_restored_groups_change_no_result_while_the_gateways_are_down() {
+    check_restore_without_gateways(&[A, B, C]);
+}
+
+#[test]
+fn four_restored_groups_change_no_result_while_the_gateways_are_down() {
+    check_restore_without_gateways(&[A, B, C, D]);
 }
