@@ -1,11 +1,12 @@
 # A group of three stops if one voter restarts while another is down
 
-**Open, and not fixable while an old disk is tolerated.**
+**Fixed in 0.4.0.** The argument below still holds: the two voters cannot rule out an old disk. They now
+continue anyway, and [a fence](restart-fence.md) keeps them from signing a second seal.
 
 - **Found by** the [design of the recovery](consensus.md), and reproduced by an independent model that checked clients' histories.
 - **Symptom:** epochs fail although two of three voters run.
 - **Cause:** the restarted voter waits for a majority without it, or for every voter. Five voters tolerate a restart while one is down.
-- **Test:** `voter_that_restarts_while_another_is_down_fails_no_epoch` in `sodalis-simulation/tests/readiness.rs`, expected to fail.
+- **Test:** `voter_that_restarts_while_another_is_down_fails_no_epoch` in `sodalis-simulation/tests/readiness.rs`.
 
 ## Why it must wait
 

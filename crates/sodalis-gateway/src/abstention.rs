@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use sodalis_net::timeouts::{MAX_HEDGE_DELAY, MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use sodalis_protocol::epoch::{Abstain, Abstention};
-use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
+use sodalis_protocol::{Epoch, GroupId, Party};
 
 use super::Gateway;
 
@@ -89,7 +89,7 @@ impl Gateway {
             biased;
             () = self.ledger.wait_for_epoch(epoch) => {}
             () = self.sleep_until_or_step_back(sealed_millis, epoch) => {}
-            _ = join_all(GroupSet::THREE.into_iter().map(|group| self.send_abstention(group, &request))) => {}
+            _ = join_all(consortium.get_groups().into_iter().map(|group| self.send_abstention(group, &request))) => {}
         }
     }
 

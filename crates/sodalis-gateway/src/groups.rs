@@ -58,6 +58,7 @@ impl Gateway {
             &Default::default(),
             None,
         );
+        self.metrics.set_group_reachable(group, false);
         let mut node_index = self.host.generate_public_random() as usize;
         let (mut failure_count, mut was_imprecise) = (0, false);
         loop {

@@ -7,9 +7,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
+use sodalis_protocol::Gap;
 use sodalis_protocol::GroupId;
 use sodalis_protocol::ledger::Status;
-use sodalis_protocol::{Gap, GroupSet};
 use sodalis_sketch::Overflow;
 use sodalis_submitter::{SubmissionRecord, SubmissionState};
 
@@ -110,7 +110,6 @@ impl Metrics {
                 "The wall clock minus consortium time",
             ),
         };
-        GroupSet::THREE.into_iter().for_each(|group| metrics.set_group_reachable(group, false));
         // Without a sample of 0, Prometheus's `increase` misses the first increments of a series.
         for status in [Status::Published, Status::Withheld, Status::Failed] {
             metrics.get_result_counter(status);

@@ -79,6 +79,8 @@ pub enum Scenario {
     GroupLoss,
     /// One of four groups is slow, lossy, or has bad disks or clocks; every epoch must be complete.
     GroupDegradation,
+    /// One of four groups delays or drops chosen calls; every epoch must be complete.
+    GroupWithholding,
     /// One of four groups is down while another loses its leader; every epoch must be complete.
     GroupAndLeaderLoss,
     /// One of four groups announces maintenance and stops; no result may be delayed.
@@ -110,10 +112,11 @@ const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
 ];
 
 /// With four groups, these 100 seeds follow those of `MIXED_PERCENTAGES`.
-const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 4] = [
-    (Scenario::GroupLoss, 55),
+const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 5] = [
+    (Scenario::GroupLoss, 40),
+    (Scenario::GroupWithholding, 20),
     (Scenario::GroupDegradation, 20),
-    (Scenario::GroupAndLeaderLoss, 20),
+    (Scenario::GroupAndLeaderLoss, 15),
     (Scenario::Maintenance, 5),
 ];
 
@@ -170,6 +173,7 @@ impl Scenario {
                 run_group_faults(world.clone(), &GroupFault::draw_degradations(&world)).await
             }
             Self::GroupAndLeaderLoss => run_group_and_leader_loss(world).await,
+            Self::GroupWithholding => run_group_faults(world, &[GroupFault::Withholding]).await,
             Self::Maintenance => run_maintenance(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,
             Self::Blackout => scenarios::run_outage(world, Duration::from_secs(1)).await,

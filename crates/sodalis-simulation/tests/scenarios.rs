@@ -44,6 +44,11 @@ fn loss_of_a_leader_while_one_of_four_groups_is_down_fails_no_epoch() {
 }
 
 #[test]
+fn one_of_four_groups_that_withholds_calls_fails_no_epoch_and_excludes_no_member() {
+    check_scenario(Scenario::GroupWithholding, 1);
+}
+
+#[test]
 fn announced_maintenance_delays_no_result() {
     check_scenario(Scenario::Maintenance, 1);
 }

@@ -3,19 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use sodalis_ledger::{Ledger, LedgerError};
 use sodalis_net::timeouts::MIN_HEDGE_DELAY;
 use sodalis_net::{CallError, Caller, Peer};
-use sodalis_protocol::epoch::{EPOCH_WINDOW, GroupState, Record};
+use sodalis_protocol::PerGroup;
+use sodalis_protocol::epoch::{GroupState, Record};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{GroupSet, Triple};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::restoration::wait_for_newest_ledger;
+use super::restoration::{adopt_next_entries, wait_for_newest_ledger};
 use crate::context::NodeContext;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -94,7 +93,7 @@ pub async fn store_final_entries(context: Arc<NodeContext>) {
 }
 
 /// Brings the replicated state up to the leader's ledger, which is ahead of it after the group
-/// missed epochs that the other two finalized.
+/// missed epochs that the other groups finalized.
 pub async fn adopt_stored_entries(context: &NodeContext) {
     loop {
         let next_epoch = context.replica.get_state().get_head().next_epoch;
@@ -115,23 +114,12 @@ pub async fn adopt_stored_entries(context: &NodeContext) {
     }
 }
 
-/// Commits one batch of the stored entries that follow the replicated state.
-pub async fn adopt_next_entries(context: &NodeContext) -> anyhow::Result<()> {
-    let next_epoch = context.replica.get_state().get_head().next_epoch;
-    let mut entries =
-        context.ledger.read_entries(next_epoch, EPOCH_WINDOW as usize).await?.into_iter();
-    let first = entries.next().context("the ledger has no entry at its head")?;
-    let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
-    let state = context.replica.propose_records(records.collect()).await?;
-    ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
-    Ok(())
-}
-
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.
 pub async fn follow_other_nodes(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
+    let groups = context.get_consortium().get_groups();
     let get_versions = |state: &GroupState| {
-        let generations = Triple::ABC.get_groups().map(|group| state.get_roster(group).generation);
+        let generations = PerGroup::from_fn(groups, |group| state.get_roster(group).generation);
         (generations, context.get_consortium().get_latest().version)
     };
     let mut versions = get_versions(&states.borrow());
@@ -156,7 +144,7 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
 
 fn register_nodes(context: &NodeContext) {
     let (state, consortium) = (context.replica.get_state(), context.get_consortium());
-    for group in GroupSet::THREE {
+    for group in consortium.get_groups() {
         let (roster, own_address) = (state.get_roster(group), Some(context.address.as_str()));
         sodalis_ledger::register_group_nodes(
             &context.client,
@@ -180,6 +168,7 @@ fn connect_to_own_group(context: &NodeContext) {
 }
 
 pub fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {
-    let peers = GroupSet::THREE.into_iter().flat_map(|group| context.list_live_peers(group));
+    let groups = context.get_consortium().get_groups();
+    let peers = groups.into_iter().flat_map(|group| context.list_live_peers(group));
     peers.filter(|peer| peer.address != context.address).collect()
 }

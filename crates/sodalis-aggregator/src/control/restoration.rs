@@ -7,19 +7,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use sodalis_ledger::UPLOAD_WAIT_DURATION;
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::epoch::ReportStall;
+use sodalis_protocol::epoch::{EPOCH_WINDOW, Record, ReportStall};
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Name, Party};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::ledger_sync::adopt_next_entries;
 use crate::context::NodeContext;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -188,6 +188,18 @@ pub async fn confirm_restore(
     }
     tracing::warn!("an operator has confirmed that the restored ledger is the newest");
     adopt_next_entries(&context).await.map_err(CallError::from_unavailability)
+}
+
+/// Commits one batch of the stored entries that follow the replicated state.
+pub async fn adopt_next_entries(context: &NodeContext) -> anyhow::Result<()> {
+    let next_epoch = context.replica.get_state().get_head().next_epoch;
+    let mut entries =
+        context.ledger.read_entries(next_epoch, EPOCH_WINDOW as usize).await?.into_iter();
+    let first = entries.next().context("the ledger has no entry at its head")?;
+    let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
+    let state = context.replica.propose_records(records.collect()).await?;
+    ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
+    Ok(())
 }
 
 /// Accepts the started versions of this node's installed file, once it has the newest ledger. If the

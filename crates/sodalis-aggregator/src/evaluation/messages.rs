@@ -16,13 +16,8 @@ use tokio::time::timeout;
 use super::Evaluation;
 use super::rendezvous::Nonce;
 use super::session::Session;
+pub use crate::result::ShardId;
 use crate::waiting::wait_for_value;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ShardId {
-    pub epoch: Epoch,
-    pub shard: usize,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SessionId {

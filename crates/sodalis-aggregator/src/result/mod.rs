@@ -26,7 +26,6 @@ use sodalis_protocol::{Digest, Epoch};
 use sodalis_sketch::Findings;
 
 use crate::context::{NodeContext, create_peer};
-use crate::evaluation::ShardId;
 use crate::stages::StageMetrics;
 use broadcast::receive_body;
 pub use fetch::{BodyFetches, GetVotedBody};

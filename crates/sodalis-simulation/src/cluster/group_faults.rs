@@ -16,11 +16,13 @@ use super::scenarios::{
     NODE_LOSSES, draw_fault_duration, sleep_until_critical_moment, start_cluster,
 };
 use super::{Cluster, RESULT_TIMEOUT};
-use crate::faults::{Fault, LinkFault};
-use crate::world::{Machine, World};
+use crate::faults::{Fault, LinkFault, inject_random_faults};
+use crate::world::{Machine, Withholding, World};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 const FAULT_END_TIME: Duration = Duration::from_secs(35);
+/// Exceeds the vote deadline, so that the end of a fault rescues no epoch.
+const MIN_LASTING_FAULT_DURATION: Duration = Duration::from_secs(35);
 /// How much longer than a healthy epoch one may take while the spare is down for maintenance.
 const MAX_MAINTENANCE_DELAY: Duration = Duration::from_millis(300);
 
@@ -36,6 +38,10 @@ pub enum GroupFault {
     OldDisksWithoutVoter,
     /// All wall clocks are wrong by the same amount, from 2 s to an hour either way.
     WrongClocks,
+    /// The group delays or drops the calls of some procedures, with some or all other parties.
+    Withholding,
+    /// The nodes have overlapping faults of every kind, and any number of them may lose data.
+    Chaos,
 }
 
 /// The faults that take a group away altogether.
@@ -54,7 +60,10 @@ impl GroupFault {
     pub fn draw_degradations(world: &World) -> Vec<Self> {
         let faults = [Fault::FullDisk, Fault::HungDisk, Fault::LossyNetwork].into_iter();
         let faults = faults.chain(Fault::draw_slow_faults(world));
-        faults.map(Self::AllNodes).chain([Self::WrongClocks]).collect()
+        faults
+            .map(Self::AllNodes)
+            .chain([Self::WrongClocks, Self::Chaos, Self::Chaos, Self::Chaos])
+            .collect()
     }
 
     /// Applies the fault for `duration`, then ends it.
@@ -81,6 +90,26 @@ impl GroupFault {
                 absent_voter.cut_power();
                 others.for_each(Machine::start_process);
                 sleep(duration).await;
+            }
+            Self::Withholding => {
+                let set_withholding = |withholding| {
+                    tracing::warn!(?withholding, "changing the withheld calls");
+                    nodes.iter().for_each(|node| {
+                        node.conditions.send_modify(|it| it.withholding = withholding)
+                    });
+                };
+                set_withholding(Some(Withholding::draw_selection(world)));
+                sleep(duration + MIN_LASTING_FAULT_DURATION).await;
+                set_withholding(None);
+            }
+            Self::Chaos => {
+                inject_random_faults(
+                    nodes,
+                    nodes.len(),
+                    duration + MIN_LASTING_FAULT_DURATION,
+                    &[3, 10, 30],
+                )
+                .await;
             }
             Self::WrongClocks => {
                 let set_offset = |millis| {

@@ -38,6 +38,7 @@ pub type Program = Box<dyn Fn(Arc<Process>) -> BoxFuture<'static, ()> + Send + S
 pub struct Conditions {
     /// The machine answers nothing, where the port of a crashed process refuses connections.
     pub is_powered_off: bool,
+    pub withholding: Option<super::Withholding>,
     /// Holds all disk and network I/O. Timers still fire.
     pub is_paused: bool,
     /// Added to each blocking job.

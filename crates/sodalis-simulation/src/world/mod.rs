@@ -9,6 +9,7 @@ mod message_size;
 mod network;
 mod task_spans;
 mod transmission;
+mod withholding;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -33,6 +34,7 @@ pub use disk::FileSystem;
 pub use machine::{Conditions, Machine, Process};
 pub use network::Exchange;
 pub(crate) use network::FRAME_METHOD;
+pub use withholding::Withholding;
 
 /// The true time at the start of every run.
 pub const START_UNIX_MILLIS: u64 = 1_800_000_000_000;

@@ -10,12 +10,13 @@ use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE
 use sodalis_net::{CallError, ConnectionFailure, Message, Peer, Request, Transport};
 use sodalis_protocol::rpc::Lane;
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{Duration, Instant, sleep_until, timeout};
+use tokio::time::{Duration, Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::message_size::compute_message_size;
 use super::transmission::{Departure, Failure, Hops};
+use super::withholding::find_delay;
 use super::{Conditions, Machine, Process};
 
 /// A collector's frames count when they are issued. Those that wait for a connection leave together,
@@ -37,6 +38,11 @@ impl Transport for Process {
         if !self.exited.is_cancelled() {
             if request.method == FRAME_METHOD {
                 self.machine.world.count_traffic(&self.machine, FRAME_METHOD, 1, 0);
+            }
+            if let Some(server) = self.machine.world.find_machine(&peer.address)
+                && let Some(delay) = find_delay(&self.machine, &server, request.method)
+            {
+                sleep(delay).await;
             }
             let response = self.paths.send_request(peer, request).await;
             if !self.exited.is_cancelled() {
