@@ -18,6 +18,7 @@ use sodalis_protocol::GroupSet;
 use crate::cluster::configuration_change::{
     run_configuration_change, run_refused_version, run_version_faults,
 };
+use crate::cluster::faulty_group::run_faulty_group;
 use crate::cluster::group_faults::{
     GROUP_LOSSES, GroupFault, run_group_and_leader_loss, run_group_faults, run_maintenance,
 };
@@ -83,6 +84,8 @@ pub enum Scenario {
     GroupWithholding,
     /// One of four groups is down while another loses its leader; every epoch must be complete.
     GroupAndLeaderLoss,
+    /// One of four groups withholds, delays or falsifies its messages; every epoch must be complete.
+    FaultyGroup,
     /// One of four groups announces maintenance and stops; no result may be delayed.
     Maintenance,
     /// Overlapping faults on every node and gateway.
@@ -112,9 +115,10 @@ const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
 ];
 
 /// With four groups, these 100 seeds follow those of `MIXED_PERCENTAGES`.
-const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 5] = [
+const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 6] = [
     (Scenario::GroupLoss, 40),
-    (Scenario::GroupWithholding, 20),
+    (Scenario::GroupWithholding, 10),
+    (Scenario::FaultyGroup, 10),
     (Scenario::GroupDegradation, 20),
     (Scenario::GroupAndLeaderLoss, 15),
     (Scenario::Maintenance, 5),
@@ -174,6 +178,7 @@ impl Scenario {
             }
             Self::GroupAndLeaderLoss => run_group_and_leader_loss(world).await,
             Self::GroupWithholding => run_group_faults(world, &[GroupFault::Withholding]).await,
+            Self::FaultyGroup => run_faulty_group(world).await,
             Self::Maintenance => run_maintenance(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,
             Self::Blackout => scenarios::run_outage(world, Duration::from_secs(1)).await,

@@ -31,6 +31,12 @@ use broadcast::receive_body;
 pub use fetch::{BodyFetches, GetVotedBody};
 use storage::store_body;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardId {
+    pub epoch: Epoch,
+    pub shard: usize,
+}
+
 /// Hands the leader a shard's encoded and compressed findings, which are the only attachment.
 ///
 /// The call stays open until the group has voted, so the evaluator notices a leader's restart.
