@@ -22,8 +22,8 @@ const MARKERS_PER_EPOCH: u64 = 1 << 10;
 /// Marker addresses repeat after 1,024 epochs, which is longer than the scan window.
 const ADDRESS_COUNT: u64 = 1 << 20;
 pub const MAX_MEMBER_COUNT: usize = 64;
-/// The only port that several members see probes to.
-pub const SHARED_PORT: u16 = 23;
+/// The only port that several members see probes to. `scan_min_service_addresses` does not apply to it.
+pub const SHARED_PORT: u16 = 80;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
