@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ACKNOWLEDGEMENT_INTERVAL, CATCH_UP_TIMEOUT};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party, Triple};
+use sodalis_protocol::{Digest, GroupId, Name, Party, Triple};
 use tokio::time::timeout;
 
 use super::Evaluation;
