@@ -7,7 +7,7 @@ use serde::Serialize;
 use sodalis_protocol::Digest;
 use uuid::Uuid;
 
-use super::{FormatContext, format_address_or_prefix};
+use super::{FormatContext, Sequence, format_address_or_prefix};
 use crate::{Action, Blocklist, BlocklistEntry, BlocklistSummary};
 
 /// An event without its attributes. Its `uuid` depends only on the member, so MISP updates it.
@@ -40,11 +40,11 @@ struct Tag {
 }
 
 #[derive(Serialize)]
-struct CompleteEvent {
+struct CompleteEvent<Attributes> {
     #[serde(flatten)]
     event: MispEvent,
     #[serde(rename = "Attribute")]
-    attributes: Vec<Attribute>,
+    attributes: Attributes,
 }
 
 #[derive(Serialize)]
@@ -110,7 +110,7 @@ impl MispEvent {
         context: FormatContext,
     ) -> impl Serialize {
         let lifetime = SignedDuration::from_secs(context.settings.expiry_seconds as i64);
-        let create_attribute = |entry: &BlocklistEntry| Attribute {
+        let create_attribute = move |entry: &BlocklistEntry| Attribute {
             uuid: derive_uuid(&(context.member, entry.prefix)),
             value_type: "ip-src",
             category: "Network activity",
@@ -127,7 +127,7 @@ impl MispEvent {
             first_seen: entry.since,
             last_seen: entry.expires - lifetime,
         };
-        let attributes = blocklist.entries.iter().map(create_attribute).collect();
+        let attributes = Sequence(move || blocklist.entries.iter().map(create_attribute));
         BTreeMap::from([("Event", CompleteEvent { event: self, attributes })])
     }
 }

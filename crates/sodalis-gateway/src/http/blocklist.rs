@@ -5,20 +5,20 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{
-    AllowlistEntry, AllowlistRequest, Blocklist, Format, MispEvent, parse_prefix,
+    AllowlistEntry, AllowlistRequest, Blocklist, Format, FormatContext, MispEvent, parse_prefix,
 };
 use sodalis_protocol::Digest;
 use tokio::sync::Mutex;
 
 use super::Api;
-use super::budget::{Charged, SharedValues};
+use super::budget::SharedValues;
+use super::rendering::{Rendering, SharedRendering};
 use super::error::{ApiError, ApiResult};
 use super::response_cache::ResponseCache;
 use super::search::{Filter, FilteredQuery, PageQuery};
@@ -38,21 +38,7 @@ pub struct SharedRenderings {
     /// Those that a response or `recent` holds.
     in_use: SharedValues<RenderingKey, Rendering>,
     /// Its lock admits one rendering at a time, so that concurrent requests share the work.
-    recent: Arc<Mutex<ResponseCache<RenderingKey, Arc<Charged<Rendering>>>>>,
-}
-
-struct Rendering {
-    bytes: Vec<u8>,
-    entity_tag: String,
-    omitted_count: usize,
-}
-
-struct RenderingOwner(Arc<Charged<Rendering>>);
-
-impl AsRef<[u8]> for RenderingOwner {
-    fn as_ref(&self) -> &[u8] {
-        &self.0.value.bytes
-    }
+    recent: Arc<Mutex<ResponseCache<RenderingKey, SharedRendering>>>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -135,16 +121,13 @@ impl Api {
         };
         let is_enforced = filter.policy.enforce.unwrap_or(blocklist.summary.enforce);
         let headers = [
-            ("content-type", format.get_content_type().to_owned()),
             (
                 "sodalis-stale",
                 blocklist.summary.is_stale_for(filter.policy.min_members).to_string(),
             ),
             ("sodalis-enforce", is_enforced.to_string()),
-            (OMITTED_HEADER, rendering.value.omitted_count.to_string()),
-            ("etag", rendering.value.entity_tag.clone()),
         ];
-        Ok((headers, Body::from(Bytes::from_owner(RenderingOwner(rendering)))).into_response())
+        Ok((headers, rendering.create_response(format.get_content_type())).into_response())
     }
 
     async fn create_rendering(
@@ -154,31 +137,34 @@ impl Api {
     ) -> ApiResult<Arc<Charged<Rendering>>> {
         let (api, mut recent) = (self.clone(), self.renderings.recent.clone().lock_owned().await);
         let render = move || {
-            let service = &api.frontend.blocklist;
-            let context = service.get_format_context();
+            let now = api.frontend.gateway.get_time();
             recent.retain_keys(|other| {
                 other.blocklist == key.blocklist
-                    && other.second.is_none_or(|second| second == context.now.as_second())
+                    && other.second.is_none_or(|second| second == now.as_second())
             });
             api.renderings.in_use.find_or_create(key.clone(), || {
-                let Filter { policy, range } = &key.filter;
-                let (selected, mut bytes) =
-                    (service.selections.select_entries(policy, *range, &blocklist), Vec::new());
-                key.format
-                    .write_blocklist(&mut bytes, &selected, context)
-                    .map_err(ApiError::from_unavailability)?;
-                let entity_tag =
-                    format!("\"{}\"", Digest::hash_bytes("sodalis entity tag v1", &bytes));
-                let (byte_count, omitted_count) = (bytes.len(), selected.summary.omitted_count);
-                let rendering = api
-                    .budget
-                    .charge_value(Rendering { bytes, entity_tag, omitted_count }, byte_count)?;
-                recent.add_response(key, rendering.clone(), byte_count);
+                let rendering = render_selection(api.frontend.clone(), &key, &blocklist, now).charge_budget(&api.budget)?;
+                recent.add_response(key, rendering.clone(), rendering.value.byte_count);
                 Ok(rendering)
             })
         };
         self.frontend.gateway.host.run_blocking(render).await
     }
+}
+
+fn render_selection(frontend: Arc<Frontend>, key: &RenderingKey, blocklist: &Arc<Blocklist>, now: Timestamp) -> Rendering {
+    let (Filter { policy, range }, format) = (&key.filter, key.format);
+    let selected = frontend.blocklist.selections.select_entries(policy, *range, blocklist);
+    let summary = selected.summary.clone();
+    let mut rendering = Rendering::new(size_of_val(&*selected.entries), move |output| {
+        let context = FormatContext { now, ..frontend.blocklist.get_format_context() };
+        format.write_blocklist(output, &selected, context)
+    });
+    // The summary changes with every modification of an entry.
+    let version = format!("{summary:?} {:?}", key.second);
+    let hash = Digest::hash_bytes("sodalis entity tag v1", rendering.find_bytes().unwrap_or(version.as_bytes()));
+    rendering.headers = vec![(OMITTED_HEADER, summary.omitted_count.to_string()), ("etag", format!("\"{hash}\""))];
+    rendering
 }
 
 pub async fn get_blocklist(

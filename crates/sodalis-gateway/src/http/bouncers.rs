@@ -6,21 +6,20 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{ConnectInfo, Query, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use sodalis_blocklist::{Blocklist, BouncerKind, DecisionFilter, DecisionLog, Delivery, Poll};
 use tokio::time::Instant;
 
 use super::Api;
 use super::blocklist::OMITTED_HEADER;
-use super::budget::Charged;
+use super::rendering::{Rendering, SharedRendering};
 use super::error::{ApiError, ApiResult};
 use super::response_cache::ResponseCache;
 use crate::Frontend;
 
+const CONTENT_TYPE: &str = "application/json";
 const READ_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Beyond this many bouncers or connections, the half that polled longest ago is forgotten.
 const MAX_CURSOR_COUNT: usize = 1 << 15;
@@ -37,7 +36,7 @@ pub struct Bouncers {
     failed_read_time: Option<Instant>,
     /// The list that `log` has recorded last.
     recorded_list: Weak<Blocklist>,
-    responses: ResponseCache<Poll, Arc<Charged<Bytes>>>,
+    responses: ResponseCache<Poll, SharedRendering>,
     /// By a hash of the bouncer's address, `User-Agent` and filter.
     bouncer_cursors: Cursors,
     /// By a hash of the same, its port, and the client that a proxy names.
@@ -132,7 +131,7 @@ impl Bouncers {
     }
 
     /// Moves the bouncer's cursors only if there is a response.
-    fn answer_poll(&mut self, api: &Api, request: StreamRequest) -> ApiResult<Arc<Charged<Bytes>>> {
+    fn answer_poll(&mut self, api: &Api, request: StreamRequest) -> ApiResult<SharedRendering> {
         let StreamRequest { client, headers, filter, is_startup } = request;
         let user_agent = headers.get(header::USER_AGENT).and_then(|value| value.to_str().ok());
         let proxy_values = PROXY_HEADERS.map(|name| headers.get(name));
@@ -153,9 +152,9 @@ impl Bouncers {
         let body = match self.responses.find_response(&poll) {
             Some(body) => body,
             None => {
-                let bytes = log.render_changes(&poll).map_err(ApiError::from_unavailability)?;
-                let body = api.budget.charge_bytes(bytes)?;
-                self.responses.add_response(poll, body.clone(), body.value.len());
+                let changes = log.select_changes(poll.clone());
+                let body = Rendering::new(changes.count_bytes(), move |output| changes.write_json(output)).charge_budget(&api.budget)?;
+                self.responses.add_response(poll, body.clone(), body.value.byte_count);
                 body
             }
         };
@@ -172,7 +171,6 @@ fn find_dry_run_list(api: &Api) -> Option<Arc<Blocklist>> {
     (!api.frontend.blocklist.settings.enforce).then(|| EMPTY_LIST.clone())
 }
 
-/// Like CrowdSec, it answers `null` if no decision matches.
 pub async fn list_decisions(
     State(api): State<Api>,
     Query(parameters): Parameters,
@@ -183,9 +181,14 @@ pub async fn list_decisions(
         Some(blocklist) => blocklist,
         None => api.wait_for_blocklist().await?,
     };
-    let decisions = blocklist.list_decisions(&filter, api.frontend.gateway.get_time());
-    let headers = [(OMITTED_HEADER, blocklist.summary.omitted_count)];
-    Ok((headers, Json((!decisions.is_empty()).then_some(decisions))).into_response())
+    let (headers, now) = ([(OMITTED_HEADER, blocklist.summary.omitted_count)], api.frontend.gateway.get_time());
+    let (is_lookup, budget) = (filter.is_lookup(), api.budget.clone());
+    let render = move || {
+        Rendering::new(size_of_val(&*blocklist.entries), move |output| blocklist.write_decisions(output, &filter, now)).charge_budget(&budget)
+    };
+    // A web request waits for each lookup, so that does not queue behind larger renderings.
+    let body = if is_lookup { render() } else { api.frontend.gateway.host.run_blocking(render).await };
+    Ok((headers, body?.create_response(CONTENT_TYPE)).into_response())
 }
 
 /// The response is a list of changes, so an unknown state deletes only the bans that have expired.
@@ -203,9 +206,8 @@ pub async fn stream_decisions(
         None => api.wait_for_confirmed_blocklist().await,
     };
     load_list().await?;
-    let content_type = [(header::CONTENT_TYPE, "application/json")];
     if method == Method::HEAD {
-        return Ok(content_type.into_response());
+        return Ok([(header::CONTENT_TYPE, CONTENT_TYPE)].into_response());
     }
     let mut bouncers = api.bouncers.clone().lock_owned().await;
     // The list is read under the lock, so that the log never returns to an older one.
@@ -218,5 +220,5 @@ pub async fn stream_decisions(
         bouncers.answer_poll(&api, StreamRequest { client, headers, filter, is_startup })
     };
     let body = gateway.host.run_blocking(answer_poll).await?;
-    Ok((content_type, omitted_count, body.into_body()).into_response())
+    Ok((omitted_count, body.create_response(CONTENT_TYPE)).into_response())
 }

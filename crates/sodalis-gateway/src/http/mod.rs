@@ -15,6 +15,7 @@ mod error;
 mod events;
 mod explain;
 mod preconditions;
+mod rendering;
 mod response_cache;
 mod search;
 mod snapshot;
@@ -41,8 +42,8 @@ pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
 use crate::{Frontend, Gateway};
 
-/// Bounds the share of a busy core that clients can take. Two may wait for long: one for the
-/// allowlist's disk, and one for the client of a snapshot.
+/// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
+/// for the allowlist, and one for the bouncers.
 const MAX_BLOCKING_THREAD_COUNT: usize = 3;
 
 /// The state of the handlers.
@@ -55,7 +56,7 @@ struct Api {
     bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
     /// Admits one address lookup at a time, because each may read many results.
     lookup_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Admits one snapshot at a time, because each occupies a blocking thread.
+    /// Admits one snapshot at a time, because each has a thread and keeps old pages in use.
     snapshot_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -106,7 +107,6 @@ pub async fn serve_api(
         .route("/v1/submissions/{epoch}", without_parameters(get(submissions::get_submission)))
         .route("/v1/alarms", without_parameters(get(submissions::list_alarms)))
         .route("/v1/blocklist/entries", get(blocklist::search_entries))
-        .route("/v1/decisions", get(bouncers::list_decisions))
         .route(
             "/v1/allowlist",
             get(blocklist::list_allowlist)
@@ -127,6 +127,7 @@ pub async fn serve_api(
         // These handlers charge their responses themselves.
         .route("/v1/blocklist", get(blocklist::get_blocklist))
         .route("/v1/misp/{file_name}", without_parameters(get(blocklist::get_misp_file)))
+        .route("/v1/decisions", get(bouncers::list_decisions))
         .route("/v1/decisions/stream", get(bouncers::stream_decisions))
         .route_layer(from_fn(preconditions::check_preconditions))
         .with_state(api)

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-/// A quarter of the API's memory budget, against which the responses count.
-const MAX_CACHED_BYTES: usize = 64 << 20;
+use super::rendering::MAX_BUFFERED_BYTES as MAX_CACHED_BYTES;
+
 const MAX_RESPONSE_COUNT: usize = 64;
 
 /// The most recently added response first, each with its key and its size in bytes.

@@ -148,15 +148,20 @@ fn corrupt_file_is_replaced_by_a_log_with_higher_ids() {
     assert_eq!(read_events(&store, 0).len(), 5);
 }
 
-#[test]
-fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
+/// Also returns the last id that the file has, and the last that it has lost.
+fn create_rolled_back_store() -> (TempDir, EventId, EventId) {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join(Store::FILE_NAME);
     let kept_id = record_hosts(&open_store(&directory), 0..5, 0);
     let old_file = std::fs::read(&path).unwrap();
     let lost_id = record_hosts(&open_store(&directory), 0..8, 10);
     std::fs::write(&path, old_file).unwrap();
+(directory, kept_id, lost_id)
+}
 
+#[test]
+fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
+    let (directory, kept_id, lost_id) = create_rolled_back_store();
     let store = open_store(&directory);
     assert!(!can_resume(&store, create_cursor(lost_id)));
     store.check_for_loss(true, None, get_time(20)).unwrap();
@@ -171,13 +176,7 @@ fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
 
 #[test]
 fn rollback_that_nothing_reveals_reuses_no_id() {
-    let directory = TempDir::new().unwrap();
-    let path = directory.path().join(Store::FILE_NAME);
-    let kept_id = record_hosts(&open_store(&directory), 0..5, 0);
-    let old_file = std::fs::read(&path).unwrap();
-    let lost_id = record_hosts(&open_store(&directory), 0..8, 10);
-    std::fs::write(&path, old_file).unwrap();
-
+    let (directory, kept_id, lost_id) = create_rolled_back_store();
     let store = open_store(&directory);
     record_hosts(&store, 10..30, 20);
     assert!(read_events(&store, kept_id).iter().all(|event| event.id > lost_id));

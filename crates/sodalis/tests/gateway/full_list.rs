@@ -75,3 +75,18 @@ fn every_format_states_the_number_of_omitted_entries() {
         3
     );
 }
+
+#[test]
+fn list_that_is_too_large_to_buffer_is_streamed_whole() {
+    let gateway = TestGateway::start_gateway("blocklist.max_entries = 2_000_000");
+    gateway.publish_sources(create_scanners(160_000));
+    let response = gateway.send_with_token("/v1/blocklist", &[]);
+    let entity_tag = response.headers()["etag"].to_str().unwrap().to_owned();
+    assert!(!response.headers().contains_key("content-length"));
+    let text = std::io::read_to_string(response.into_body().into_reader()).unwrap();
+    assert!(text.matches("/32").count() == 160_000 && text.ends_with("}]}\n"));
+    let fetch_status = || gateway.send_with_token("/v1/blocklist", &[("If-None-Match", &entity_tag)]).status();
+    assert_eq!(fetch_status(), 304);
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    assert_eq!(fetch_status(), 200);
+}

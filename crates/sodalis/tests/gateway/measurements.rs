@@ -150,6 +150,8 @@ fn measure_botnet() {
     print_store_size(&gateway);
     let (start, gateway) = (Instant::now(), gateway.restart_gateway(settings));
     wait_for_ban(&gateway, hosts[0]);
+    println!("restart: blocklist after {:.1?}", start.elapsed());
+    while gateway.fetch_response("/v1/history/11.0.0.1").0 != 200 {}
     let peak_mib = read_process_figure("status", "VmHWM:") >> 10;
-    println!("restart: blocklist after {:.1?}; peak {peak_mib} MiB", start.elapsed());
+    println!("restart: history after {:.1?}; peak {peak_mib} MiB", start.elapsed());
 }

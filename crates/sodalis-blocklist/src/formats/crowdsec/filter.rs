@@ -51,6 +51,11 @@ impl DecisionFilter {
         })
     }
 
+    /// Returns whether it selects at most one decision.
+    pub fn is_lookup(&self) -> bool {
+        self.range.is_some() && self.contains
+    }
+
     fn matches_scope(&self, scope: &str) -> bool {
         [(&self.scopes, scope), (&self.origins, ORIGIN), (&self.remediation, REMEDIATION)]
             .into_iter()

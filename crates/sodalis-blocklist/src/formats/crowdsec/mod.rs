@@ -4,6 +4,8 @@ mod filter;
 mod log;
 mod stream;
 
+use std::io::{self, Write};
+
 use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::Serialize;
@@ -13,7 +15,7 @@ use sodalis_sketch::Kind;
 pub use self::filter::DecisionFilter;
 pub use self::log::{DELETION_RETENTION_SECONDS, DecisionLog, MAX_LAPSED_BAN_COUNT, SentBan};
 pub use self::stream::{BouncerKind, Delivery, Poll};
-use super::format_address_or_prefix;
+use super::{Sequence, format_address_or_prefix};
 use crate::snapshot::count_remaining_seconds;
 use crate::{Action, Blocklist, BlocklistEntry};
 
@@ -66,10 +68,9 @@ impl Blocklist {
         self.summary.enforce && entry.action == Action::Block
     }
 
-    /// Returns the current bans that `filter` selects.
-    pub fn list_decisions(&self, filter: &DecisionFilter, now: Timestamp) -> Vec<Decision> {
-        let candidates = filter.select_by_address(self);
-        let bans = candidates.filter(|entry| {
+    /// Writes the JSON of the current bans that `filter` selects. Like CrowdSec, it writes `null` for none.
+    pub fn write_decisions(&self, output: &mut impl Write, filter: &DecisionFilter, now: Timestamp) -> io::Result<()> {
+        let list_bans = || filter.select_by_address(self).filter(|entry| {
             self.is_ban(entry)
                 && filter.matches_prefix(entry.prefix)
                 && filter.matches_scenario(is_flood(entry))
@@ -81,6 +82,7 @@ impl Blocklist {
                 count_remaining_seconds(entry.expires, now),
             )
         };
-        bans.map(create_decision).collect()
+        let decisions = list_bans().next().map(|_| Sequence(|| list_bans().map(create_decision)));
+        Ok(serde_json::to_writer(output, &decisions)?)
     }
 }

@@ -1,9 +1,12 @@
 //! The response to one poll of `/v1/decisions/stream`.
 
-use serde::{Serialize, Serializer};
+use std::io::{self, Write};
+
+use serde::Serialize;
 
 use super::log::{Ban, Change, REPEAT_SECONDS};
 use super::{Decision, DecisionFilter, DecisionLog};
+use crate::formats::Sequence;
 
 /// How a bouncer treats a decision for a value that it already holds. The first two kinds apply
 /// `deleted` before `new`; the others may apply them in the opposite order.
@@ -51,13 +54,10 @@ struct Response<New, Deleted> {
     deleted: Deleted,
 }
 
-/// Serializes an iterator without collecting it.
-struct Sequence<I>(I);
-
-impl<I: Iterator<Item = Decision> + Clone> Serialize for Sequence<I> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.clone())
-    }
+/// The changes that one poll is answered with.
+pub struct DecisionChanges {
+    poll: Poll,
+    bans: Vec<Ban>,
 }
 
 impl BouncerKind {
@@ -112,22 +112,29 @@ impl Poll {
 }
 
 impl DecisionLog {
-    /// Returns the JSON of the changes that the bouncer of `poll` may lack.
-    pub fn render_changes(&self, poll: &Poll) -> serde_json::Result<Vec<u8>> {
-        let changes = self
-            .bans
-            .iter()
-            .filter(|ban| poll.needs_change(ban) && poll.filter.matches_prefix(ban.prefix));
-        let changes = Vec::from_iter(changes);
-        let new = changes.iter().filter(|ban| poll.needs_ban(ban)).map(|ban| {
-            Decision::new(
-                ban.prefix,
-                ban.is_flood,
-                (ban.expires - poll.second).max(1).unsigned_abs(),
-            )
-        });
-        let deleted = changes.iter().filter(|ban| poll.needs_deletion(ban));
-        let deleted = deleted.map(|ban| Decision::new(ban.prefix, ban.is_flood, 0));
-        serde_json::to_vec(&Response { new: Sequence(new), deleted: Sequence(deleted) })
+    /// Returns the changes that the bouncer of `poll` may lack.
+    pub fn select_changes(&self, poll: Poll) -> DecisionChanges {
+        let is_selected = |ban: &&Ban| poll.needs_change(ban) && poll.filter.matches_prefix(ban.prefix);
+        DecisionChanges { bans: self.bans.iter().filter(is_selected).copied().collect(), poll }
+    }
+}
+
+impl DecisionChanges {
+    /// Returns the memory that it holds.
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&*self.bans)
+    }
+
+    pub fn write_json(&self, output: &mut impl Write) -> io::Result<()> {
+        let Self { poll, bans } = self;
+        let create_ban = |ban: &Ban| {
+            Decision::new(ban.prefix, ban.is_flood, (ban.expires - poll.second).max(1).unsigned_abs())
+        };
+        let create_deletion = |ban: &Ban| Decision::new(ban.prefix, ban.is_flood, 0);
+        let response = Response {
+            new: Sequence(|| bans.iter().filter(|ban| poll.needs_ban(ban)).map(create_ban)),
+            deleted: Sequence(|| bans.iter().filter(|ban| poll.needs_deletion(ban)).map(create_deletion)),
+        };
+        Ok(serde_json::to_writer(output, &response)?)
     }
 }
