@@ -47,7 +47,7 @@ enum InstanceError {
     NoLeader,
     #[error("the leader refused this node: {0}")]
     Refused(String),
-    #[error("the leader's log contradicts the applied entries")]
+    #[error("the leader's log contradicts the committed entries")]
     ObsoleteLog,
 }
 

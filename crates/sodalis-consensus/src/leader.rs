@@ -10,7 +10,7 @@ use openraft::{ChangeMembers, Instant as _};
 use sodalis_base::Name;
 use sodalis_base::rpc::decode_value;
 use sodalis_net::CallError;
-use sodalis_net::timeouts::MIN_RETRY_DELAY;
+use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use tokio::time::Instant;
 
 use crate::StateMachine;
@@ -36,6 +36,7 @@ pub async fn submit_command<S: StateMachine>(
     last_error: &mut Option<CallError>,
 ) -> CommandOutcome {
     let mut status = node.status.subscribe();
+    let mut retry_delay = MIN_RETRY_DELAY;
     loop {
         let (term, leader_name, leader) = {
             let status = status.borrow_and_update();
@@ -55,17 +56,18 @@ pub async fn submit_command<S: StateMachine>(
             };
             if let Err(error) = &result {
                 *last_error = Some(error.clone());
-                tokio::time::sleep(MIN_RETRY_DELAY).await;
+                tokio::time::sleep(retry_delay).await;
             }
             result
         };
-        tokio::select! {
+        retry_delay = tokio::select! {
             biased;
-            result = attempt => if let Ok(outcome) = result {
-                return outcome;
+            result = attempt => match result {
+                Ok(outcome) => return outcome,
+                Err(_) => MAX_RETRY_DELAY.min(retry_delay * 2),
             },
-            _ = status.wait_for(|status| status.term != term || status.leader != leader_name) => {}
-        }
+            _ = status.wait_for(|status| status.term != term || status.leader != leader_name) => MIN_RETRY_DELAY,
+        };
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteResponse,
@@ -13,6 +14,7 @@ use crate::StateMachine;
 use crate::leader::execute_command;
 use crate::messages::{Addressed, InstallSnapshot, LogReport, QueryLog, RequestVote};
 use crate::node::Node;
+use crate::storage::LogStore;
 use crate::types::{LogId, RaftTypes, Vote};
 
 pub fn add_routes<S: StateMachine>(router: &mut Router, node: &Arc<Node<S>>) {
@@ -40,15 +42,23 @@ where
     });
 }
 
-/// Makes the node discard its log if `log_ids`, from the leader with `vote`, contradict the applied
-/// entries. Raft itself never replaces those. A deposed leader's entries prove nothing.
-fn check_applied_entries<'a, S: StateMachine>(
+/// Makes the node discard its log if `log_ids`, from the leader with `vote`, contradict the entries that
+/// it knows to be committed. Raft itself never replaces those. A deposed leader's entries prove nothing.
+fn check_committed_entries<'a, S: StateMachine>(
     node: &Node<S>,
     vote: &Vote,
     log_ids: impl IntoIterator<Item = &'a LogId>,
 ) -> Result<(), CallError> {
-    if log_ids.into_iter().any(|log_id| node.applied.is_contradicted_by(vote, log_id))
-        && vote.leader_id >= node.get_instance()?.get_vote().leader_id
+    let instance = node.get_instance()?;
+    let committed_id = instance.raft.metrics().borrow_watched().local_committed.clone();
+    let known_ids = [node.applied.get_last_log_id(), committed_id];
+    // Entries of a successor of that leader can be applied before the successor's vote is on disk.
+    let is_contradiction = |log_id: &LogId| {
+        known_ids.iter().flatten().any(|known| {
+            vote.leader_id >= known.leader_id && log_id.cmp(known) != log_id.index.cmp(&known.index)
+        })
+    };
+    if log_ids.into_iter().any(is_contradiction) && vote.leader_id >= instance.get_vote().leader_id
     {
         node.is_log_obsolete.send_replace(true);
         return Err(CallError::from_unavailability("this node is discarding its log"));
@@ -58,10 +68,17 @@ fn check_applied_entries<'a, S: StateMachine>(
 
 async fn append_entries<S: StateMachine>(
     node: Arc<Node<S>>,
-    request: AppendEntriesRequest<RaftTypes>,
+    mut request: AppendEntriesRequest<RaftTypes>,
 ) -> Result<StreamAppendResult<RaftTypes>, CallError> {
-    let entry_ids = request.entries.iter().map(|entry| &entry.log_id);
-    check_applied_entries(&node, &request.vote, entry_ids.chain(&request.prev_log_id))?;
+    let log_ids = || request.prev_log_id.iter().chain(request.entries.iter().map(|it| &it.log_id));
+    check_committed_entries(&node, &request.vote, log_ids())?;
+    // Raft would remember the commit of an entry that this node lacks. If the group then lost that
+    // entry, it would try to apply it all the same.
+    let sent_id = log_ids().last().cloned();
+    let stored_id = node.log_store.lock().as_ref().and_then(LogStore::get_last_log_id);
+    if request.leader_commit > sent_id && request.leader_commit > stored_id {
+        request.leader_commit = sent_id;
+    }
     let result = node.get_instance()?.raft.append_entries(request).await;
     Ok(result.map_err(CallError::from_unavailability)?.map_err(Into::into))
 }
@@ -83,7 +100,7 @@ async fn install_snapshot<S: StateMachine>(
     node: Arc<Node<S>>,
     InstallSnapshot { vote, snapshot }: InstallSnapshot,
 ) -> Result<SnapshotResponse<RaftTypes>, CallError> {
-    check_applied_entries(&node, &vote, &snapshot.meta.last_log_id)?;
+    check_committed_entries(&node, &vote, &snapshot.meta.last_log_id)?;
     let instance = node.get_instance()?;
     instance
         .raft

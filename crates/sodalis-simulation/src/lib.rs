@@ -34,6 +34,8 @@ pub enum Scenario {
     Mixed,
     /// One Raft group by itself, under overlapping faults and membership changes.
     Raft,
+    /// One Raft group by itself, in which any number of nodes lose data.
+    RaftDataLoss,
     /// One node of each group is lost at any moment; every epoch must be complete.
     NodeLoss,
     /// One node of each group has a bad disk or clock, or can only send or only receive; every
@@ -153,6 +155,7 @@ impl Scenario {
         match self.select_scenario(world.get_seed(), world.get_groups()) {
             Self::Mixed => unreachable!("a mix consists of other scenarios"),
             Self::Raft => raft_group::run_raft_scenario(world).await,
+            Self::RaftDataLoss => raft_group::run_raft_data_loss(world).await,
             Self::NodeLoss => scenarios::run_node_faults(world, NODE_LOSSES).await,
             Self::NodeDegradation => scenarios::run_node_faults(world, NODE_DEGRADATIONS).await,
             Self::BadLinks => scenarios::run_node_faults(world, scenarios::BAD_LINKS).await,

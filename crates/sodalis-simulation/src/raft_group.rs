@@ -50,6 +50,7 @@ struct Observations {
     /// The longest history that any replica has shown.
     longest_history: Mutex<Arc<History>>,
     is_time_confirmed: AtomicBool,
+    may_lose_records: AtomicBool,
 }
 
 impl RaftGroup {
@@ -157,6 +158,9 @@ impl RaftGroup {
 impl Observations {
     /// Checks that of any two histories ever shown, one is a prefix of the other.
     fn check_history(&self, world: &World, history: Arc<History>) {
+        if self.may_lose_records.load(Ordering::Relaxed) {
+            return;
+        }
         let mut longest = self.longest_history.lock();
         let common_length = longest.0.len().min(history.0.len());
         if longest.0[..common_length] != history.0[..common_length] {
@@ -233,5 +237,21 @@ pub async fn run_raft_scenario(world: World) {
         _ = futures::future::join_all((0..4).map(|_| group.propose_continuously())) => {}
         () = group.change_voters_continuously(voter_count), if changes_voters => {}
     }
+    group.check_recovery().await;
+}
+
+/// Any number of machines lose data, and a majority may restart without the other voters. Records may
+/// be lost, but all replicas must agree and commit again afterwards.
+pub async fn run_raft_data_loss(world: World) {
+    let group = RaftGroup::new(&world, world.draw_item(&[3, 3, 5]), world.draw_number(0..=2));
+    group.confirm_time();
+    group.observed.may_lose_records.store(true, Ordering::Relaxed);
+    group.machines.iter().for_each(Machine::start_process);
+    tokio::select! {
+        () = inject_random_faults(&group.machines, usize::MAX, Duration::from_secs(60), &[3, 10, 40]) => {}
+        _ = futures::future::join_all((0..4).map(|_| group.propose_continuously())) => {}
+    }
+    sleep(RECOVERY_TIMEOUT).await;
+    group.observed.may_lose_records.store(false, Ordering::Relaxed);
     group.check_recovery().await;
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::CallError;
 use sodalis_net::timeouts::{
-    COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY,
+    COPY_TIMEOUT, SHARD_RESEND_INTERVAL, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY,
     STALLED_EVALUATION_DELAY_PER_MEMBER, STALLED_SEAL_DELAY,
 };
 use sodalis_protocol::config::ClockKind;
@@ -81,6 +81,11 @@ impl ShareStore {
 
     async fn write_shard_copies(&self, submitted: &SubmittedShard) -> Result<(), CallError> {
         let (context, (header, shard)) = (&self.context, submitted);
+        // If most disks of the group are full, each attempt sends the shard to every node.
+        if shard.copy_failure_time.lock().is_some_and(|time| time.elapsed() < SHARD_RESEND_INTERVAL)
+        {
+            return Err(CallError::from_unavailability("too few nodes could store the shard"));
+        }
         let _permit = self.copy_permits.acquire().await;
         let shares = self.get_epoch_shares(header.epoch);
         wait_until_stalled(context, &shares).await;
@@ -99,7 +104,7 @@ impl ShareStore {
         let ranking = placement.rank_nodes(shard.metadata.shard);
         write_copies(ranking, count_durable_copies(&roster), SHARE_COPY_HEDGE_DELAY, &write_copy)
             .await
-            .map(drop)
+            .inspect_err(|_| *shard.copy_failure_time.lock() = Some(Instant::now()))
     }
 
     pub(super) async fn serve_copy(

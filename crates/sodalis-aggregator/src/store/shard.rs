@@ -10,6 +10,7 @@ use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name};
 use sodalis_sketch::{GroupShares, ShardDescriptor, ShardPosition, ShareError};
 use tokio::sync::{Mutex, OnceCell};
+use tokio::time::Instant;
 
 use super::EpochShares;
 
@@ -41,6 +42,8 @@ pub struct CheckedShard {
     pub(super) is_synced: AtomicBool,
     /// Initialized once the shard has its durable copies.
     pub(super) replication: OnceCell<()>,
+    /// When the last attempt to make those copies failed.
+    pub(super) copy_failure_time: parking_lot::Mutex<Option<Instant>>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -81,8 +84,15 @@ impl ShardMetadata {
         }
         let position = self.get_position(consortium, epoch_shares);
         let shares = self.descriptor.check_shares(&position, group.get_index(), blobs)?;
-        let (standby, is_synced, replication) = Default::default();
-        Ok(Arc::new(CheckedShard { metadata: self, shares, standby, is_synced, replication }))
+        let (standby, is_synced, replication, copy_failure_time) = Default::default();
+        Ok(Arc::new(CheckedShard {
+            metadata: self,
+            shares,
+            standby,
+            is_synced,
+            replication,
+            copy_failure_time,
+        }))
     }
 }
 

@@ -64,6 +64,10 @@ impl LogStore {
         self.contents.lock().summarize_log()
     }
 
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.contents.lock().get_last_log_id()
+    }
+
     pub fn get_snapshot(&self) -> Option<Snapshot> {
         self.contents.lock().snapshot.clone()
     }

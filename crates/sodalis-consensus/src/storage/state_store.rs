@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::{Change, LogStore};
 use crate::StateMachine;
 use crate::incarnation::get_incarnation;
-use crate::types::{LogId, RaftTypes, Snapshot, SnapshotMeta, Vote};
+use crate::types::{LogId, RaftTypes, Snapshot, SnapshotMeta};
 
 /// The state that the application sees. It outlives restarts of Raft within the process.
 pub struct AppliedState<S> {
@@ -45,13 +45,8 @@ impl<S> AppliedState<S> {
         }
     }
 
-    /// Returns whether no log can hold both `log_id` and the applied entries, although those are not
-    /// from a successor of the leader with `vote`. They can be applied before its vote is on disk.
-    pub fn is_contradicted_by(&self, vote: &Vote, log_id: &LogId) -> bool {
-        self.last_log_id.lock().as_ref().is_some_and(|applied| {
-            vote.leader_id >= applied.leader_id
-                && log_id.cmp(applied) != log_id.index.cmp(&applied.index)
-        })
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.last_log_id.lock().clone()
     }
 
     /// Lets the state of another log replace this one.
