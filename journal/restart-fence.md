@@ -41,6 +41,9 @@ only while none of its voters hears a leader. Otherwise one restarted voter behi
 - **Random election delays of 410 to 440 ms.** The new random terms shifted a test's seed, and exposed an old race.
   Two followers that started within a round trip deposed each other, and a failover took 812 ms. The
   followers now start in the order of their names, 30 ms apart with three voters.
+- **Checking only the applied entries against a new leader's log.** With overlapping faults in one group, a follower
+  learned of a commit without receiving the entry, and both other voters then lost that entry. Raft later tried to apply it, and
+  the node panicked. A follower now ignores a commit that lies beyond its log.
 
 ## Cost
 

@@ -30,3 +30,7 @@ Three details came from thinking through restarts and races. The unit tests cove
 A restore of all four groups never ended in the simulation. The gateways had returned the missing results to group d,
 and the nodes followed only the ledgers of a, b and c. That loop over three groups still compiled, and 256 seeds with
 one faulty group had passed with it. The same search found that gateways sent no abstentions to group d.
+
+Two of 180 seeds of `group-degradation` exceeded the traffic bound inside the faulty group. With hung disks, proposals were
+retried every 20 ms, which made 5,474 calls in an epoch. They now back off to 640 ms. With full disks, each retry sent every
+shard to every node, 247 MB in an epoch. A failed copy is now repeated after 4 s at the earliest.

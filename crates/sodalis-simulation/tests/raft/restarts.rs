@@ -129,3 +129,27 @@ fn learner_that_misses_a_rollback_of_its_voters_discards_the_lost_records() {
         });
     }
 }
+
+/// Heartbeats tell the slow voter of commits whose entries it has not received.
+#[test]
+fn voter_survives_the_loss_of_entries_that_it_knows_only_as_committed() {
+    run_simulation(0, async |world| {
+        let group = &RaftGroup::new(&world, 3, 0);
+        group.check_recovery().await;
+        group.get_replica(2).unwrap().transfer_leadership(|_| true).await;
+        sleep(ONE_SECOND).await;
+        let backups = back_up_disks(group, 2);
+        let set_disk_delay =
+            |delay| group.machines[2].conditions.send_modify(|it| it.disk_delay = delay);
+        set_disk_delay(ONE_SECOND);
+        commit_records(group, 1, 1).await;
+        commit_records(group, LOST_RECORD, 30).await;
+        sleep(ONE_SECOND / 4).await;
+        restore_disks(group, backups);
+        set_disk_delay(Duration::ZERO);
+        restart_machines(group, 0..2).await;
+        commit_records(group, NEW_RECORD, 1).await;
+        sleep(ONE_SECOND * 2).await;
+        assert_only_new_records(group);
+    });
+}
