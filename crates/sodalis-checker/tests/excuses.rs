@@ -307,3 +307,21 @@ fn copies_of_a_result_of_four_groups_differ_only_in_their_signers() {
         assert_eq!(history.has_violation("gateways served"), !is_same);
     }
 }
+
+#[test]
+fn early_timeout_needs_two_restarted_groups_and_an_undecided_manifest() {
+    let two_groups = ["a1", "a2", "b1", "b2"];
+    for (kind, nodes, is_acknowledged, is_excused) in [
+        ("kill", &two_groups[..], false, true),
+        ("kill", &two_groups, true, false),
+        ("old_disk", &two_groups, true, true),
+        ("pause", &two_groups, false, false),
+        ("kill", &["a1", "a2", "b1"], false, false),
+        ("kill", &["a4", "a5", "b1", "b2"], false, false),
+    ] {
+        let mut history = History::with_failure("timeout", &create_faults(kind, nodes));
+        history.latency_ms = 6000;
+        history.other_events.extend(is_acknowledged.then(create_acknowledgement));
+        assert_eq!(history.has_violation("failed"), !is_excused, "{kind} of {nodes:?}");
+    }
+}

@@ -6,12 +6,16 @@ use super::availability::is_epoch_protected;
 use super::outages::count_nodes;
 use super::run::Run;
 use super::schedule::{get_end_ms, get_group_name, is_overlapping};
-use crate::history::{Entry, Fault, FaultKind};
+use crate::history::{Entry, Fault, FaultKind, Progress};
 
 /// The most by which a group's time is ahead of both other groups'.
 const MAX_CLOCK_LEAD_MS: u64 = 1000;
 /// The interval at which a separate collector asks for the time.
 const HEARTBEAT_INTERVAL_MS: u64 = 200;
+/// The time in which a restarted node rejoins its group, and confirms the time.
+const RESTART_MS: u64 = 3000;
+/// A restarted group stays out of the epochs that close until this long after it confirmed the time.
+const FENCE_MS: u64 = 3000;
 
 pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
     let epoch = entry.epoch;
@@ -20,7 +24,8 @@ pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
     match entry.reason.as_ref().and_then(|reason| reason.as_str()) {
         Some("timeout") => {
             let deadline_ms = run.get_close_ms(epoch) + run.consortium.vote_deadline_ms;
-            has_outage && result_ms >= deadline_ms - MAX_CLOCK_LEAD_MS
+            has_outage
+                && (result_ms >= deadline_ms - MAX_CLOCK_LEAD_MS || may_be_fenced(run, epoch))
         }
         Some("overload" | "late_configuration") => has_outage,
         Some("lost_shares") => has_outage || may_lose_shares(run, epoch),
@@ -32,6 +37,35 @@ pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
     }
 }
 
+/// Whether most voters of two groups restarted too late to agree on the manifest of `epoch`. Receipts
+/// prove that the manifest was decided, and only lost disks can undo that.
+fn may_be_fenced(run: &Run, epoch: u64) -> bool {
+    let (close_ms, result_ms) = (run.get_close_ms(epoch), *run.get_lifetime_ms(epoch).end());
+    let is_restart = |fault: &Fault| {
+        fault.kind.stops_process()
+            && fault.kind != FaultKind::Pause
+            && fault.repair_ms <= result_ms
+            && close_ms <= fault.repair_ms + RESTART_MS + FENCE_MS
+    };
+    let restarted_groups = run.consortium.groups.values().filter(|group| {
+        let is_selected =
+            |fault: &Fault| group.voters.contains(&fault.process) && is_restart(fault);
+        count_nodes(&run.schedule.node_faults, is_selected) > group.get_fault_limit()
+    });
+    let mut answers = run.submissions.range((epoch, "")..(epoch + 1, "")).flat_map(|(_, it)| it);
+    let is_decided = answers.any(|answer| answer.has_reached(Progress::Secured));
+    restarted_groups.count() >= 2
+        && (!is_decided || exceeds_fault_limit(run, |it| is_restart(it) && it.kind.loses_data()))
+}
+
+/// Returns when a node could serve its shares again. That precedes its health if its group is fenced.
+fn get_return_ms(fault: &Fault) -> u64 {
+    match fault.kind.stops_process() && !fault.kind.loses_data() {
+        true => get_end_ms(fault).min(fault.repair_ms + RESTART_MS),
+        false => get_end_ms(fault),
+    }
+}
+
 /// Whether every node of a group that held a copy of some shares may have lost its data during the
 /// epoch, or may still have been unavailable at its result.
 pub fn may_lose_shares(run: &Run, epoch: u64) -> bool {
@@ -40,7 +74,7 @@ pub fn may_lose_shares(run: &Run, epoch: u64) -> bool {
         let min_end_ms = if fault.kind.loses_data() { start_ms } else { result_ms };
         fault.kind != FaultKind::ClockJump
             && fault.start_ms <= result_ms
-            && get_end_ms(fault) >= min_end_ms
+            && get_return_ms(fault) >= min_end_ms
     })
 }
 

@@ -92,11 +92,10 @@ pub fn check_submissions(run: &Run, report: &mut Report) {
                 add_violation(Promise::Contributors, "was refused, but counted");
             }
         }
-        if answers
-            .iter()
-            .any(|answer| count_receipts(answer, true) == 2 && is_counted(answer) == Some(false))
-        {
-            add_violation(Promise::Contributors, "was accepted by 2 groups, but not counted");
+        if answers.iter().any(|answer| {
+            (1..QUORUM).contains(&count_receipts(answer, true)) && is_counted(answer) == Some(false)
+        }) {
+            add_violation(Promise::Contributors, "has a receipt, but was not counted");
         }
     }
 }

@@ -13,6 +13,7 @@ mod new_version;
 mod plan;
 pub mod power_loss;
 mod process;
+mod result_stall;
 mod rounds;
 pub mod sync_stall;
 mod timing_rounds;
@@ -79,7 +80,7 @@ pub struct RunOptions {
     /// Give each process its own network namespace, disk and clock, and use the rounds for those by default. Needs root
     #[arg(long)]
     pub namespaces: bool,
-    /// The library of the example `sync_recorder`, for `power-loss` and `stragglers` rounds
+    /// The library of the example `sync_recorder`, for `power-loss`, `lost-copy` and `stragglers` rounds
     #[arg(long, conflicts_with = "namespaces")]
     pub sync_recorder: Option<PathBuf>,
     /// The library of the example `machine_faults`, for `wrong-clocks` and `slow-nodes` rounds. It replaces libfaketime
@@ -114,8 +115,12 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         "a power-loss round needs --sync-recorder or --namespaces"
     );
     ensure!(
-        options.sync_recorder.is_some() || !options.rounds.contains(&Round::Stragglers),
-        "a stragglers round needs --sync-recorder"
+        options.sync_recorder.is_some()
+            || !options
+                .rounds
+                .iter()
+                .any(|round| matches!(round, Round::Stragglers | Round::LostCopy)),
+        "the rounds stragglers and lost-copy need --sync-recorder"
     );
     fs::create_dir(&options.dir)?;
     let cluster_directory = options.dir.join("cluster");

@@ -56,7 +56,7 @@ pub enum Round {
     GroupAndLeader,
     /// Has one gateway upload after the seal, and stalls the sync of the result until it has an answer
     Stragglers,
-    /// Cuts the power of all nodes, between the receipts and the seal
+    /// Cuts the power of all nodes, between the receipts and the result
     PowerLoss,
     /// In each group, one follower misses the receipts, a second loses its disk, and the leader
     /// restarts last

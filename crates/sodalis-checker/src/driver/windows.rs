@@ -10,6 +10,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use super::process::{wait_until, wait_until_deadline};
+use super::result_stall::{BODY_DIRECTORY, ResultStall};
 use super::rounds::Driver;
 use super::sync_stall::SyncStall;
 use crate::cluster::UPLOAD_OFFSET_MS;
@@ -29,7 +30,7 @@ const OUTAGE_DURATION_MS: u64 = 1000;
 const ELECTION_INTERVAL_MS: u64 = 4000;
 
 impl Driver {
-    /// Has a gateway upload after all three seals of an epoch and before its finalization. A group
+    /// Has a gateway upload after the manifest of an epoch is decided and before its finalization. A group
     /// votes only once the result is durable, so a stall of that sync keeps the epoch open.
     pub(super) fn run_stragglers(&mut self) -> Result<()> {
         let straggler = self.list_indices(None)[0];
@@ -37,7 +38,7 @@ impl Driver {
         let epoch = self.wait_for_target_epoch()? + 2;
         let sync_recorder =
             self.processes[0].sync_recorder.as_ref().context("no --sync-recorder")?;
-        let stall = SyncStall::block_syncs(sync_recorder, &format!("ledger/bodies-v1/{epoch}-"))?;
+        let stall = SyncStall::block_syncs(sync_recorder, &format!("{BODY_DIRECTORY}/{epoch}-"))?;
         let process = &mut self.processes[straggler];
         let config_path = process.process.data_dir.with_file_name("config.toml");
         let config = fs::read_to_string(&config_path)?;
@@ -45,7 +46,7 @@ impl Driver {
         fs::write(&config_path, config.clone() + LATE_UPLOAD_SETTINGS)?;
         process.start_process()?;
 
-        // A result implies equal manifests, and a manifest needs all three seals.
+        // A result implies a decided manifest.
         let deadline_ms = self.get_close_ms(epoch) + MAX_EPOCH_DELAY_MS;
         let is_sealed =
             wait_until_deadline(&self.recorder, deadline_ms, || stall.has_blocked_process());
@@ -68,20 +69,16 @@ impl Driver {
         self.repair_faults(&[straggler])
     }
 
-    /// Cuts the power of all nodes while acknowledged submissions wait for the seal.
+    /// Cuts the power of all nodes while acknowledged submissions wait for their result.
     pub(super) fn run_power_loss(&mut self) -> Result<()> {
         let nodes = self.list_groups().concat();
         let epoch = self.wait_for_target_epoch()?;
-        let absent_gateways = self.delay_seal(epoch)?;
-        self.wait_for_receipts(epoch, &absent_gateways)?;
+        let stall = self.wait_for_receipts(epoch)?;
         self.start_faults(&nodes, FaultKind::PowerLoss)?;
+        drop(stall);
         self.recorder.sleep_until(self.recorder.get_time_ms() + OUTAGE_DURATION_MS);
         self.repair_faults(&nodes)?;
-        // A node that is still down at the result excuses lost shares.
-        let is_timely = self.recorder.get_time_ms() < self.get_seal_deadline_ms(epoch);
-        self.require_condition(epoch, is_timely, "a process was unhealthy at the seal deadline")?;
-        // A restarted gateway abstains, which ends the wait for it.
-        self.repair_faults(&absent_gateways)
+        self.require_timely_recovery(epoch)
     }
 
     /// In each group, runs a follower that has missed the receipts and a voter that has lost them
@@ -97,18 +94,18 @@ impl Driver {
             followers.iter().flat_map(|nodes| nodes.get(1)).copied().collect();
         let terms = self.fetch_terms(&leaders);
         self.start_faults_before_close(epoch, &stale_nodes, FaultKind::Kill)?;
-        let absent_gateways = self.delay_seal(epoch)?;
-        self.wait_for_receipts(epoch, &absent_gateways)?;
+        let stall = self.wait_for_receipts(epoch)?;
         let is_term_unchanged = self.fetch_terms(&leaders) == terms;
         self.require_condition(epoch, is_term_unchanged, "a group held an election")?;
         self.start_faults(&leaders, FaultKind::Kill)?;
         self.start_faults(&empty_nodes, FaultKind::EmptyDisk)?;
+        drop(stall);
         self.recorder.sleep_until(self.recorder.get_time_ms() + OUTAGE_DURATION_MS);
 
         let followers = [stale_nodes, empty_nodes].concat();
         let create_client = |&index: &usize| HttpClient::new(&self.processes[index].process);
         let clients: Vec<_> = followers.iter().map(create_client).collect();
-        let indices = [followers, absent_gateways, leaders.clone()].concat();
+        let indices = [followers, leaders.clone()].concat();
         self.run_in_parallel(&indices, |index, process, recorder| {
             if leaders.contains(&index) {
                 // The check reports a follower that does not start.
@@ -117,7 +114,11 @@ impl Driver {
             }
             process.repair_fault(recorder)
         })?;
-        // A failed epoch keeps P1 whether or not the receipts were lost.
+        self.require_timely_recovery(epoch)
+    }
+
+    /// An epoch that fails at its deadline keeps P1 whether or not the receipts were lost.
+    fn require_timely_recovery(&self, epoch: u64) -> Result<()> {
         let is_timely = self.recorder.get_time_ms() < self.get_close_ms(epoch) + MAX_EPOCH_DELAY_MS;
         self.require_condition(epoch, is_timely, "a process was unhealthy near the vote deadline")
     }
@@ -152,25 +153,19 @@ impl Driver {
         Ok(epoch)
     }
 
-    /// Kills and returns more than two and more than a tenth of the gateways, so that the groups wait
-    /// for the longer seal deadline.
-    fn delay_seal(&mut self, epoch: u64) -> Result<Vec<usize>> {
-        let mut gateways = self.list_indices(None);
-        let absent_gateways = gateways.split_off(gateways.len() - (gateways.len() / 10).max(2) - 1);
-        self.start_faults_before_close(epoch, &absent_gateways, FaultKind::Kill)?;
-        Ok(absent_gateways)
-    }
-
-    /// Waits until all other submissions are acknowledged, which must precede the seal.
-    fn wait_for_receipts(&self, epoch: u64, absent_gateways: &[usize]) -> Result<()> {
-        let mut gateways = self.list_indices(None);
-        gateways.retain(|index| !absent_gateways.contains(index));
-        let deadline_ms = self.get_seal_deadline_ms(epoch) - OUTAGE_DURATION_MS;
+    /// Returns once every submission of `epoch` has three receipts, with the stall that keeps it open.
+    fn wait_for_receipts(&self, epoch: u64) -> Result<ResultStall> {
+        // The stall of emulated machines would also block the previous result.
+        self.recorder.sleep_until(self.get_close_ms(epoch));
+        let stall = ResultStall::block_result(&self.processes, epoch)?;
+        let gateways = self.list_indices(None);
+        let deadline_ms = self.get_close_ms(epoch) + self.max_seal_deadline_ms - OUTAGE_DURATION_MS;
         let is_acknowledged = wait_until_deadline(&self.recorder, deadline_ms, || {
-            self.have_state(&gateways, epoch, &["acknowledged"])
+            self.have_state(&gateways, epoch, &["secured", "acknowledged"])
         });
         self.require_condition(epoch, is_acknowledged, "a submission was not acknowledged")?;
-        self.require_condition(epoch, self.is_epoch_open(epoch), "the epoch became final early")
+        self.require_condition(epoch, self.is_epoch_open(epoch), "the epoch became final early")?;
+        Ok(stall)
     }
 
     fn start_faults_before_close(
@@ -219,10 +214,6 @@ impl Driver {
 
     fn get_close_ms(&self, epoch: u64) -> u64 {
         (epoch + 1) * self.epoch_ms
-    }
-
-    fn get_seal_deadline_ms(&self, epoch: u64) -> u64 {
-        self.get_close_ms(epoch) + self.max_seal_deadline_ms
     }
 
     /// Records a missed window with `cause` unless `is_met`.

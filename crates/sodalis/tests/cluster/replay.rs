@@ -63,7 +63,7 @@ fn replay_equals_the_ground_truth_and_verifies() {
         "generate --output . --members 5 --epochs 3 --collectors-per-member 2 --scenario light \
          --records-per-second 200 --formats ipfix,netflow9,netflow5,sflow",
     );
-    run_successfully(path, "replay . --output results.jsonl");
+    run_successfully(path, "replay . --groups 4 --output results.jsonl");
     run_successfully(path, "verify results.jsonl --consortium results.consortium.toml");
 
     let results: Vec<Findings> = read_lines(&path.join("results.jsonl"));
