@@ -127,6 +127,14 @@ impl Ledger {
         Ok((self.get_head().next_epoch, Vec::new()))
     }
 
+    /// Waits until this ledger has the entries of every one of `peers` that answers.
+    pub async fn wait_until_level(&self, client: &Client, peers: &[Peer]) {
+        let next_epoch = self.get_head().next_epoch;
+        let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
+        let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
+        self.wait_for_offered_entries(end_epoch).await;
+    }
+
     /// Waits until this ledger reaches `end_epoch`, or stops growing. The offer may be false.
     pub async fn wait_for_offered_entries(&self, end_epoch: Epoch) {
         while let next_epoch = self.get_head().next_epoch

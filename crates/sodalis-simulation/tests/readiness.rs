@@ -450,3 +450,24 @@ fn node_is_unhealthy_while_its_ledger_is_overdue() {
         epoch + 1..epoch + 2
     });
 }
+
+#[test]
+fn leader_change_after_a_restart_of_all_groups_does_not_repeat_the_refill() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        cluster.sleep_until_offset(-500).await;
+        let (epoch, restart_time) = (cluster.get_current_epoch(), tokio::time::Instant::now());
+        for node in cluster.nodes.iter_values().flatten() {
+            node.kill_process();
+            node.start_process();
+        }
+        sleep(Duration::from_secs(5)).await;
+        for group in [GroupId::A, GroupId::B] {
+            cluster.find_leader(group).unwrap().kill_process();
+        }
+        cluster.wait_for_result(epoch).await;
+        let duration = restart_time.elapsed();
+        assert!(duration < Duration::from_secs(10), "the ledger resumed after {duration:?}");
+    });
+}

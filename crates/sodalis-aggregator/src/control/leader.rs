@@ -10,6 +10,7 @@ use sodalis_protocol::epoch::{
     EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
     StatementSigner, StatementStore, Timeline, TimelineRecorder, ViewTimers,
 };
+use sodalis_protocol::restart::Fence;
 use sodalis_protocol::{Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +33,7 @@ pub async fn lead_group(
     context: Arc<NodeContext>,
     store: watch::Sender<StatementStore>,
     last_timeline: watch::Sender<Option<Timeline>>,
+    collected_fence: watch::Sender<Fence>,
 ) {
     let mut status = context.replica.watch_status();
     while status.wait_for(|status| status.is_leader).await.is_ok() {
@@ -45,7 +47,7 @@ pub async fn lead_group(
             () = hand_over_if_unusable(&context) => {}
             () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
             () = adopt_stored_entries(&context) => {}
-            () = refill.refill_after_restarts(&context) => {}
+            () = refill.refill_after_restarts(&context, &collected_fence) => {}
             () = propose_records(&context, &store, &statement_set, &refill, &conflicts, &last_timeline) => {}
         }
     }

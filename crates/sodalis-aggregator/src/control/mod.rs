@@ -70,7 +70,9 @@ pub fn start_control_plane(
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(clock_polls::poll_other_groups(context.clone()));
     tasks.spawn(liveness::maintain_view(context.clone()));
-    tasks.spawn(leader::lead_group(context.clone(), store, last_timeline));
+    let collected_fence = watch::Sender::default();
+    tasks.spawn(restart::collect_final_entries(context.clone(), collected_fence.clone()));
+    tasks.spawn(leader::lead_group(context.clone(), store, last_timeline, collected_fence));
     tasks.spawn(restoration::recover_lost_versions(context.clone()));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));
     tasks.spawn(ledger_sync::follow_other_nodes(context.clone()));

@@ -2,6 +2,7 @@
 //! [fence](sodalis_protocol::restart), and fetches the final entries that the group may have forgotten.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,6 +10,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Record};
 use sodalis_protocol::restart::{Fence, MAX_CONFIRMED_SKEW_MILLIS, confirm_time};
+use tokio::sync::watch;
 
 use super::ledger_sync::list_other_nodes;
 use crate::context::NodeContext;
@@ -57,39 +59,79 @@ impl LedgerRefill {
         }
     }
 
-    /// Refills the ledger after each restart. Never returns.
-    pub async fn refill_after_restarts(&self, context: &NodeContext) {
+    /// Completes the refill after each restart, once [`collect_final_entries`] has sent its fence to
+    /// `collected_fence`. Never returns.
+    pub async fn refill_after_restarts(
+        &self,
+        context: &NodeContext,
+        collected_fence: &watch::Sender<Fence>,
+    ) {
+        let NodeContext { ledger, client, stall_reports, .. } = context;
         loop {
-            let find_bounded =
-                |it: &GroupState| Some((*it.get_fence(), it.get_fence().find_end_epoch()?));
-            let (fence, end_epoch) = context.wait_for_state(find_bounded).await;
+            let fence = wait_for_bounded_fence(context).await;
             let refill = async {
-                wait_for_final_entries(context, fence, end_epoch).await;
-                *self.completed_fence.lock() = fence;
-                pending().await
+                if *collected_fence.borrow() == fence {
+                    // This node may have been cut off while it was a follower.
+                    ledger.wait_until_level(client, &list_other_nodes(context)).await;
+                }
+                drop(collected_fence.subscribe().wait_for(|collected| *collected == fence).await);
+                // An upload may take longer than the collection.
+                ledger.wait_for_offered_entries(stall_reports.get_longest_ledger_end()).await;
             };
-            tokio::select! {
-                biased;
-                () = context.wait_for_state(|state| (*state.get_fence() != fence).then_some(())) => {}
-                () = refill => {}
-            }
+            run_until_next_restart(context, fence, refill, || *self.completed_fence.lock() = fence)
+                .await;
         }
     }
 }
 
-/// Waits until the ledger reaches `end_epoch`, or has every entry that another process holds.
-async fn wait_for_final_entries(context: &NodeContext, fence: Fence, end_epoch: Epoch) {
-    let NodeContext { ledger, client, stall_reports, .. } = context;
-    let Some(last_epoch) = end_epoch.get_previous() else { return };
-    let collection = async {
-        let list_peers = || list_other_nodes(context);
-        ledger.wait_until_current(client, list_peers, fence.follows_empty_state()).await;
-        // An upload may take longer than that wait.
-        ledger.wait_for_offered_entries(stall_reports.get_longest_ledger_end()).await;
+/// After each restart, waits until the ledger has every entry that another process holds. Every node
+/// does so, because a new leader would otherwise repeat its predecessor's wait. Never returns.
+pub async fn collect_final_entries(
+    context: Arc<NodeContext>,
+    collected_fence: watch::Sender<Fence>,
+) {
+    loop {
+        let fence = wait_for_bounded_fence(&context).await;
+        let list_peers = || list_other_nodes(&context);
+        let collection = context.ledger.wait_until_current(
+            &context.client,
+            list_peers,
+            fence.follows_empty_state(),
+        );
+        run_until_next_restart(&context, fence, collection, || {
+            _ = collected_fence.send_replace(fence)
+        })
+        .await;
+    }
+}
+
+async fn wait_for_bounded_fence(context: &NodeContext) -> Fence {
+    context
+        .wait_for_state(|state| state.get_fence().find_end_epoch().map(|_| *state.get_fence()))
+        .await
+}
+
+/// Calls `complete` once `task` has ended or the ledger has passed `fence`, and returns when the fence changes.
+async fn run_until_next_restart(
+    context: &NodeContext,
+    fence: Fence,
+    task: impl Future<Output = ()>,
+    complete: impl FnOnce(),
+) {
+    let completion = async {
+        if let Some(last_epoch) = fence.find_end_epoch().and_then(Epoch::get_previous) {
+            tokio::select! {
+                biased;
+                () = context.ledger.wait_for_epoch(last_epoch) => {}
+                () = task => {}
+            }
+        }
+        complete();
+        pending().await
     };
     tokio::select! {
         biased;
-        () = ledger.wait_for_epoch(last_epoch) => {}
-        () = collection => {}
+        () = context.wait_for_state(|state| (*state.get_fence() != fence).then_some(())) => {}
+        () = completion => {}
     }
 }

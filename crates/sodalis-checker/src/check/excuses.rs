@@ -45,12 +45,17 @@ fn may_be_fenced(run: &Run, epoch: u64) -> bool {
         fault.kind.stops_process()
             && fault.kind != FaultKind::Pause
             && fault.repair_ms <= result_ms
-            && close_ms <= fault.repair_ms + RESTART_MS + FENCE_MS
+            && close_ms <= get_end_ms(fault)
     };
     let restarted_groups = run.consortium.groups.values().filter(|group| {
         let is_selected =
             |fault: &Fault| group.voters.contains(&fault.process) && is_restart(fault);
+        // The group may have waited for the last of them.
+        let is_recent = |fault: &&Fault| {
+            is_selected(fault) && close_ms <= fault.repair_ms + RESTART_MS + FENCE_MS
+        };
         count_nodes(&run.schedule.node_faults, is_selected) > group.get_fault_limit()
+            && run.schedule.node_faults.iter().any(is_recent)
     });
     let mut answers = run.submissions.range((epoch, "")..(epoch + 1, "")).flat_map(|(_, it)| it);
     let is_decided = answers.any(|answer| answer.has_reached(Progress::Secured));
