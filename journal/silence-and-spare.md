@@ -34,3 +34,7 @@ one faulty group had passed with it. The same search found that gateways sent no
 Two of 180 seeds of `group-degradation` exceeded the traffic bound inside the faulty group. With hung disks, proposals were
 retried every 20 ms, which made 5,474 calls in an epoch. They now back off to 640 ms. With full disks, each retry sent every
 shard to every node, 247 MB in an epoch. A failed copy is now repeated after 4 s at the earliest.
+
+A planned change of the spare first took effect with each new entry. Under overload, an entry came 0.15 s before a close.
+The new primary had prepared nothing for that epoch, and it failed. The change now waits for the time between one epoch's
+uploads and the next one's sessions.

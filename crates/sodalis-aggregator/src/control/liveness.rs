@@ -14,6 +14,7 @@ use sodalis_net::timeouts::{
     IDLE_REPORT_INTERVAL, LEARNER_PROBE_INTERVAL, PROBE_INTERVAL, PROBE_TIMEOUT, SESSION_LEAD_TIME,
 };
 use sodalis_net::{CallError, Caller, Peer};
+use sodalis_protocol::config::Timing;
 use sodalis_protocol::liveness::{EpochPosition, LivenessView};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupSet};
@@ -110,13 +111,10 @@ async fn apply_reports(
     loop {
         let state = context.replica.get_state();
         let (head, is_in_maintenance) = (state.get_head(), state.is_in_maintenance());
+        let has_new_entry = std::mem::replace(&mut previous_head, head) != head;
         let unix_millis = context.get_group_millis().unwrap_or_default();
-        let position = EpochPosition {
-            next_epoch: head.next_epoch,
-            current_epoch: context.get_consortium().get_epoch_at(unix_millis).max(head.next_epoch),
-            is_between_epochs: std::mem::replace(&mut previous_head, head) != head
-                || context.compute_time_until_close() > SESSION_LEAD_TIME + PROBE_TIMEOUT,
-        };
+        let timing = context.get_consortium().get_configuration(head.next_epoch).timing;
+        let position = compute_position(&timing, head.next_epoch, unix_millis, has_new_entry);
         let previous_view = liveness.get_view();
         let mut view = LivenessView::clone(&previous_view);
         view.own_report.is_in_maintenance = is_in_maintenance;
@@ -138,6 +136,25 @@ async fn apply_reports(
             () = sleep(IDLE_REPORT_INTERVAL) => {}
         }
     }
+}
+
+/// A planned change of the spare waits until the uploads of one epoch have ended, and precedes the
+/// sessions of the next. If the epochs are too short for that, it follows a new entry.
+fn compute_position(
+    timing: &Timing,
+    next_epoch: Epoch,
+    unix_millis: u64,
+    has_new_entry: bool,
+) -> EpochPosition {
+    let current_epoch = timing.get_epoch_at(unix_millis).max(next_epoch);
+    let lead_millis = (SESSION_LEAD_TIME + PROBE_TIMEOUT).as_millis() as u64;
+    let start_millis = timing.get_start_millis(current_epoch) + timing.seal_deadline_ms;
+    let end_millis = timing.get_close_millis(current_epoch).saturating_sub(lead_millis);
+    let is_too_short = end_millis <= start_millis + IDLE_REPORT_INTERVAL.as_millis() as u64;
+    let have_uploads_ended = current_epoch == next_epoch || unix_millis >= start_millis;
+    let is_between_epochs =
+        (have_uploads_ended && unix_millis < end_millis) || (is_too_short && has_new_entry);
+    EpochPosition { next_epoch, current_epoch, is_between_epochs }
 }
 
 fn log_changes(previous: &LivenessView, current: &LivenessView) {
