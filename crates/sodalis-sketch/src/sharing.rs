@@ -146,7 +146,7 @@ pub fn split_sketch(sketch: &Sketch, sharing: Sharing, context: &[u8; 32]) -> Ve
     sketch.shards.iter().map(|shard| split_shard(shard, sharing, context)).collect()
 }
 
-/// Returns shares to send in the slot of a shard that is not ready. Each group's two components are
+/// Returns shares to send in the slot of a shard that is not ready. Each group's components are
 /// pseudorandom and pass every check, like those of a real shard. They must never be in a header.
 pub fn create_filler_shard(
     layout: &Layout,

@@ -98,6 +98,9 @@ async fn probe_voter(
             Err(CallError::Connection(_)) => context.client.call_rpc(peer, &report, timeout).await,
             response => response,
         };
+        if let (Ok(()), Party::Group(group)) = (&response, &peer.party) {
+            context.liveness.record_round_trip(*group, send_time.elapsed());
+        }
         first_failure_time = response.is_err().then(|| first_failure_time.unwrap_or(send_time));
         match response {
             Ok(()) => record_result(peer, false),

@@ -2,9 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use sodalis_net::timeouts::REPORT_LIFETIME;
-use sodalis_protocol::liveness::{GroupReport, GroupReports, LivenessView, MAX_DELAY_COUNT};
+use sodalis_protocol::liveness::{
+    GroupReport, GroupReports, LivenessView, MAX_DELAY_COUNT, find_second_highest,
+};
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -16,12 +20,19 @@ pub struct Liveness {
     pub reports: watch::Sender<BTreeMap<GroupId, (GroupReport, Instant)>>,
     /// The latest epochs that this node finds delayed. A leader also has those of the other nodes.
     pub delays: watch::Sender<BTreeSet<Epoch>>,
+    /// Of the last probe that each other group has answered. Only a leader sends probes.
+    round_trip_times: Mutex<BTreeMap<GroupId, Duration>>,
 }
 
 impl Liveness {
     pub fn new(groups: GroupSet) -> Self {
-        let (reports, delays) = Default::default();
-        Self { view: watch::Sender::new(Arc::new(LivenessView::new(groups))), reports, delays }
+        let (reports, delays, round_trip_times) = Default::default();
+        Self {
+            view: watch::Sender::new(Arc::new(LivenessView::new(groups))),
+            reports,
+            delays,
+            round_trip_times,
+        }
     }
 
     pub fn get_view(&self) -> Arc<LivenessView> {
@@ -42,6 +53,15 @@ impl Liveness {
             epochs.insert(epoch)
                 && (epochs.len() <= MAX_DELAY_COUNT || epochs.pop_first() != Some(epoch))
         });
+    }
+
+    pub fn record_round_trip(&self, group: GroupId, duration: Duration) {
+        self.round_trip_times.lock().insert(group, duration);
+    }
+
+    /// Returns the longest round-trip time to another group that one faulty group cannot have raised.
+    pub fn estimate_round_trip_time(&self) -> Duration {
+        find_second_highest(self.round_trip_times.lock().values().copied()).unwrap_or_default()
     }
 
     pub fn add_report(&self, group: GroupId, report: GroupReport) {

@@ -10,9 +10,12 @@ use std::time::Duration;
 use super::NodeProgress;
 use crate::Name;
 
-/// A group waits this long in total for its counterparts, and this long for the outcome after its
-/// vote. It must be shorter than the time after which a stalled evaluator loses its shards.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(2);
+/// A group waits for this many round trips in total for its counterparts, and as long for the outcome
+/// after its vote. A healthy evaluation waits for about 15.
+const IDLE_ROUND_TRIP_COUNT: u32 = 25;
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time, a stalled evaluator may lose its shards.
+const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A group that has been too busy to report does so this long before the vote deadline. That is too
 /// late for the epoch, but it makes another group the spare.
 const FINAL_REPORT_LEAD_TIME: Duration = Duration::from_secs(1);
@@ -32,6 +35,7 @@ pub enum DelayCause {
 pub struct DelayDetector {
     start_time: Duration,
     vote_time: Option<Duration>,
+    idle_timeout: Duration,
     /// Each node's [`NodeProgress::busy_time`] when it was first seen.
     initial_busy_times: BTreeMap<Name, Duration>,
     /// The longest time for which one node has been busy since `start_time`.
@@ -41,7 +45,20 @@ pub struct DelayDetector {
 impl DelayDetector {
     pub fn new(start_time: Duration) -> Self {
         let (vote_time, initial_busy_times, max_busy_time) = Default::default();
-        Self { start_time, vote_time, initial_busy_times, max_busy_time }
+        Self {
+            start_time,
+            vote_time,
+            idle_timeout: MAX_IDLE_TIMEOUT,
+            initial_busy_times,
+            max_busy_time,
+        }
+    }
+
+    /// Derives the timeout from the round-trip time between groups. The lowest sample counts, because
+    /// load raises the others.
+    pub fn record_round_trip(&mut self, round_trip_time: Duration) {
+        let timeout = MIN_IDLE_TIMEOUT.max(IDLE_ROUND_TRIP_COUNT * round_trip_time);
+        self.idle_timeout = self.idle_timeout.min(timeout);
     }
 
     /// Adds the nodes' current `reports`, and returns the cause of a delay if there is one.
@@ -66,7 +83,7 @@ impl DelayDetector {
             Some(vote_time) => (DelayCause::Undecided, vote_time),
             None => (DelayCause::Idle, self.start_time + self.max_busy_time),
         };
-        if now >= idle_start_time + MAX_IDLE_TIME {
+        if now >= idle_start_time + self.idle_timeout {
             return Some(cause);
         }
         (time_until_deadline <= FINAL_REPORT_LEAD_TIME).then_some(DelayCause::Deadline)
@@ -82,6 +99,7 @@ mod tests {
     fn find_report(busy_percents: [u32; 2], vote_tenths: u32) -> Option<(DelayCause, u32)> {
         let (mut detector, interval) =
             (DelayDetector::new(Duration::ZERO), Duration::from_millis(100));
+        detector.record_round_trip(Duration::from_millis(20));
         (0..=200).find_map(|tenths| {
             let reports = ["a1", "a2"].into_iter().zip(busy_percents).map(|(name, percent)| {
                 let busy_time = Duration::from_secs(900) + interval * tenths * percent / 100;
@@ -102,6 +120,23 @@ mod tests {
     fn group_reports_once_its_busiest_node_has_idled_for_two_seconds() {
         assert_eq!(find_report([0, 0], u32::MAX), Some((DelayCause::Idle, 20)));
         assert_eq!(find_report([10, 50], u32::MAX), Some((DelayCause::Idle, 40)));
+    }
+
+    #[test]
+    fn timeout_follows_the_lowest_round_trip_time() {
+        for (samples, expected_millis) in
+            [([900, 150], 3_750), ([150, 900], 3_750), ([900; 2], 4_000)]
+        {
+            let mut detector = DelayDetector::new(Duration::ZERO);
+            samples
+                .into_iter()
+                .for_each(|it| detector.record_round_trip(Duration::from_millis(it)));
+            let report_millis = (0..).find(|&millis| {
+                let now = Duration::from_millis(millis);
+                detector.check_progress(&BTreeMap::new(), false, Duration::MAX, now).is_some()
+            });
+            assert_eq!(report_millis, Some(expected_millis));
+        }
     }
 
     #[test]
