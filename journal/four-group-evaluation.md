@@ -32,7 +32,7 @@ Starting them triples each group's work, so a false report is expensive. These r
 
 The halfway report also made a slow primary the spare. A report 1 s before the deadline keeps that effect, and costs at most 1 s of extra work.
 
-A fixed 2 s was wrong between distant groups. With round trips of 150 ms and 40 members, healthy epochs were reported one after another, because the 22 rounds after the manifest and the transfers take over 2 s. The timeout is now 25 round trips, between 2 and 4 s. It uses the second-longest round trip to the other groups, which one faulty group cannot raise. If just one group is distant, reports continue until it is the spare.
+A fixed 2 s was wrong between distant groups. With round trips of 150 ms and 40 members, healthy epochs were reported one after another, because the 22 rounds after the manifest and the transfers take over 2 s. The timeout is now 25 round trips, between 2 and 4 s. It uses the second-longest round trip to the other groups, which one faulty group cannot raise. None of 5 epochs is then reported at 150 or 200 ms, and the median time to a result equals that of three groups: 4.5 and 5.5 s. If just one group is distant, reports continue until it is the spare.
 
 Not tried: giving the primaries' first attempt priority on the cores. Its work is bounded, so that would be safe, and it would make a false report nearly free.
 
@@ -42,7 +42,7 @@ These are virtual times from the start of the uploads, with six members, round t
 
 | One primary | Time |
 | --- | --- |
-| Alters an announcement, gate, proof or opening | 0.35 to 0.38 s if both others see a failed check, else 2.3 s |
+| Alters an announcement, gate, proof or opening | 0.35 to 0.38 s if two groups see a failed check, else 2.3 s |
 | Withholds its messages, sends each one 0.9 s late, or restarts its attempts | 2.3 s |
 | Accepts no submission | 0.81 s |
 | Loses power before the result | 0.94 to 1.14 s |

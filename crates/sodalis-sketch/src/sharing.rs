@@ -70,11 +70,6 @@ impl SplitShard {
         let components = list_held_components(self.blobs.len(), group_index);
         components.map(|component| self.blobs[component].clone()).collect()
     }
-
-    /// Returns whether the group with `group_index` lacks the explicit component.
-    pub fn has_only_seeds(&self, group_index: usize) -> bool {
-        get_missing_component(self.blobs.len(), group_index) == self.descriptor.explicit_component
-    }
 }
 
 impl fmt::Debug for SplitShard {

@@ -47,7 +47,10 @@ fn components_pass_their_checks_and_add_up_at_every_offset() {
             for split in [split, &create_filler_shard(&layout, shard, sharing, &CONTEXT)] {
                 for group in 0..group_count {
                     let blobs = split.select_shares(group);
-                    assert_eq!(split.has_only_seeds(group), blobs.iter().all(|it| it.len() == 49));
+                    assert_eq!(
+                        group == (explicit_component + 1) % group_count,
+                        blobs.iter().all(|it| it.len() == 49)
+                    );
                     let shares = split.descriptor.check_shares(&position, group, blobs).unwrap();
                     assert_eq!(shares.id, split.descriptor.compute_id(&CONTEXT, shard));
                 }

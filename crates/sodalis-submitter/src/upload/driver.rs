@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
@@ -56,7 +55,6 @@ pub struct UploadDriver {
     /// Shared by the drivers of all groups.
     progress: watch::Sender<UploadProgress>,
     header_time: Instant,
-    is_header_held: bool,
 }
 
 impl UploadDriver {
@@ -84,7 +82,6 @@ impl UploadDriver {
             failure_count: 0,
             progress,
             header_time: Instant::now(),
-            is_header_held: false,
         }
     }
 
@@ -132,15 +129,9 @@ impl UploadDriver {
                     Ok(CallResult::Shard(shard, result)) => {
                         result.as_ref().err().inspect(|error| self.log_failure(error));
                         self.state.handle_shard_result(shard, result);
-                        self.report_delivery(self.state.are_shards_delivered());
-                        self.record_seed_delay();
                     }
                     Ok(CallResult::Header(result)) => {
-                        let outcome = self.handle_response(*result);
-                        self.report_delivery(
-                            outcome.is_some() || self.has_acceptance() || self.state.are_shards_delivered(),
-                        );
-                        if let Some(receipt) = outcome {
+                        if let Some(receipt) = self.handle_response(*result) {
                             return receipt;
                         }
                     }
@@ -206,57 +197,12 @@ impl UploadDriver {
             let members = &self.uploader.consortium.get_configuration(self.epoch).members;
             self.state.handle_header(members.range(..header.member.clone()).count());
             (self.header, self.header_time) = (Some(header), Instant::now());
-            self.is_header_held = self.find_seeds_only() == Some(true)
-                && !self.progress.borrow().has_explicit_delivery
-                && self.uploader.was_slow.swap(true, Ordering::Relaxed)
-                && self.uploader.were_seeds_slow.load(Ordering::Relaxed);
-        }
-    }
-
-    /// Returns whether this group has no part of the explicit component. It is unknown until the header,
-    /// and while the group gets no shares.
-    fn find_seeds_only(&self) -> Option<bool> {
-        self.header.as_ref().filter(|_| self.sends_shares)?;
-        Some(self.shards.values().all(|shard| shard.has_only_seeds(self.group.get_index())))
-    }
-
-    fn report_delivery(&self, is_delivered: bool) {
-        if is_delivered
-            && !self.progress.borrow().has_explicit_delivery
-            && self.find_seeds_only() == Some(false)
-        {
-            self.progress.send_modify(|progress| progress.has_explicit_delivery = true);
-            let is_slow = self.header_time.elapsed() > self.get_seal_deadline() / 2;
-            self.uploader.was_slow.store(is_slow, Ordering::Relaxed);
-        }
-    }
-
-    fn record_seed_delay(&self) {
-        if self.state.are_shards_delivered() && self.find_seeds_only() == Some(true) {
-            let is_slow = self.header_time.elapsed() > self.get_seal_deadline() / 6;
-            self.uploader.were_seeds_slow.store(is_slow, Ordering::Relaxed);
         }
     }
 
     fn get_seal_deadline(&self) -> Duration {
         let timing = self.uploader.consortium.get_configuration(self.epoch).timing;
         Duration::from_millis(timing.seal_deadline_ms)
-    }
-
-    /// Seeds arrive in time on a link that is too slow for the other two groups. The group that gets
-    /// them would then await, in every epoch, a member that is never counted. So after slow seeds,
-    /// its header waits until either of the others has its shards, or the seal deadline has passed.
-    fn wait_for_other_delivery(&self) -> impl Future<Output = ()> + use<> {
-        let deadline = self.header_time + self.get_seal_deadline();
-        // Without a roster, the shards wait for the poll.
-        let is_held = self.is_header_held && self.state.get_roster().generation > 0;
-        let mut progress = self.progress.subscribe();
-        async move {
-            if is_held {
-                let _ =
-                    timeout_at(deadline, progress.wait_for(|it| it.has_explicit_delivery)).await;
-            }
-        }
     }
 
     /// Returns how long a node may hold a poll, and when the poll times out.
@@ -311,9 +257,7 @@ impl UploadDriver {
                     roster_generation,
                     wait_millis,
                 };
-                let other_delivery = self.wait_for_other_delivery();
                 async move {
-                    other_delivery.await;
                     CallResult::Header(client.call_rpc(&peer, &request, timeout).await.into())
                 }
                 .boxed()

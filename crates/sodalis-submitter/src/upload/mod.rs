@@ -10,7 +10,6 @@ mod progress;
 mod state;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
@@ -52,10 +51,6 @@ pub struct Uploader {
     rosters: Arc<Mutex<PerGroup<Arc<Roster>>>>,
     spare: Arc<Mutex<Option<GroupId>>>,
     unreachable_groups: Arc<Mutex<GroupSet>>,
-    /// Whether no group that gets more than seeds had the last submission's shards in good time.
-    was_slow: Arc<AtomicBool>,
-    /// Whether the other group had to wait for its seeds.
-    were_seeds_slow: Arc<AtomicBool>,
 }
 
 /// Hands the parts of one submission to its upload. No method blocks.
@@ -93,8 +88,6 @@ impl Uploader {
             rosters: Arc::default(),
             spare: Arc::default(),
             unreachable_groups: Arc::default(),
-            was_slow: Arc::default(),
-            were_seeds_slow: Arc::default(),
         }
     }
 

@@ -17,8 +17,6 @@ pub struct UploadProgress {
     pub certified_groups: GroupSet,
     /// The groups whose upload has ended.
     pub(super) finished_groups: GroupSet,
-    /// Whether a group that gets more than seeds has all shards.
-    pub(super) has_explicit_delivery: bool,
     /// When the spare gets the shares, unless there is a certificate by then.
     spare_upload_time: Option<Instant>,
 }
