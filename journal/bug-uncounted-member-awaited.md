@@ -8,3 +8,4 @@
   Holding it in every epoch moved it off its fixed slot, which the gateway's timing tests refused. Holding it although the seeds were prompt made that group wait twice for nothing. Holding all three headers was rejected: after a node's loss in every group, no poll would bring the new rosters.
 - **Cost:** the member is awaited three times instead of two. After a slow upload, that group accepts about one round trip after the faster of the others. Not repeated on a real link of 15 Mbit/s.
 - **Test:** `member_that_is_never_counted_is_not_awaited` in `sodalis-simulation/tests/slow_uploads.rs`.
+- **Since 0.4.0** the gateway holds no header, because [only a certificate](agreement.md) restores the wait for a member.

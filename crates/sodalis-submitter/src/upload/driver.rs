@@ -18,7 +18,7 @@ use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::state::{Action, GroupUpload};
 use super::{UploadProgress, Uploader};

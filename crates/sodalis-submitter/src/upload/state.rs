@@ -291,10 +291,6 @@ impl GroupUpload {
         self.send_header(delay);
     }
 
-    pub fn are_shards_delivered(&self) -> bool {
-        self.shards.iter().all(|upload| matches!(upload.state, ShardState::Sent { .. }))
-    }
-
     /// Sends the shards of a stalled connection to a node that has acknowledged its own, once.
     fn relay_stalled_shards(&mut self) {
         let is_overdue = |time: Instant| time.elapsed() >= CONNECTION_STALL_TIMEOUT;
