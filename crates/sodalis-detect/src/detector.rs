@@ -1,6 +1,5 @@
 //! The member's half of detection.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
 use std::net::IpAddr;
@@ -10,9 +9,8 @@ use sodalis_sketch::{Parallelism, Report};
 
 use crate::address::{Ipv4, Ipv6};
 use crate::count::counter::{Anomalies, Counts};
-use crate::flood::feeds::{Coverage, Feeds, list_run_ranges};
-use crate::flood::flushes::ExportHistories;
-use crate::report::evidence::{Evidence, MAX_LIST_LENGTH, Warning, retain_heaviest_sources};
+use crate::flood::FloodDetector;
+use crate::report::evidence::{Evidence, Warning, retain_heaviest_sources};
 use crate::report::output::Output;
 use crate::report::vote_lifetime::LastingVotes;
 use crate::saved_window::{EpochLengthMismatch, SavedWindow};
@@ -55,10 +53,7 @@ pub struct Detector {
     ipv4: Tracker<Ipv4>,
     ipv6: Tracker<Ipv6>,
     anomalies: Anomalies,
-    feeds: Feeds,
-    exports: ExportHistories,
-    /// Of the open epoch.
-    coverage: Coverage,
+    floods: FloodDetector,
     lasting_votes: LastingVotes,
 }
 
@@ -76,13 +71,11 @@ impl Detector {
         let rules = Rules::new(consortium, &member.detection, epoch_seconds);
         let (ipv4, ipv6) = (Tracker::new(&rules), Tracker::new(&rules));
         Ok(Self {
+            floods: FloodDetector::new(&rules),
             rules,
             ipv4,
             ipv6,
             anomalies: Anomalies::default(),
-            feeds: Feeds::default(),
-            exports: ExportHistories::default(),
-            coverage: Coverage::Empty,
             lasting_votes: LastingVotes::default(),
         })
     }
@@ -95,47 +88,19 @@ impl Detector {
         let old_rules = mem::replace(&mut self.rules, rules);
         self.ipv4.update_rules(&old_rules, &self.rules);
         self.ipv6.update_rules(&old_rules, &self.rules);
+        self.floods.update_rules(&old_rules, &self.rules);
         let old_allowlist = BTreeSet::from_iter(old_rules.allowlist);
         for entry in self.rules.allowlist.iter().filter(|entry| !old_allowlist.contains(entry)) {
             self.lasting_votes.remove_prefix(*entry);
         }
     }
 
-    /// Learns the ordinary senders that only the later settings `pending` could report, until the next
-    /// [`Self::update_settings`]. In a flood at their start, such senders would otherwise look new.
-    pub fn add_pending_settings(&mut self, pending: &DetectionSettings, member: &MemberSettings) {
-        let pending = Rules::new(pending, &member.detection, self.rules.epoch_seconds);
-        let (sampled_packets, packets) = &mut self.rules.lowest_sender_thresholds;
-        *sampled_packets = pending.flood_min_sampled_packets.min(*sampled_packets);
-        *packets = pending.flood_min_source_packets.min(*packets);
-    }
-
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's
     /// tables, so this must not run on a thread that reads a socket.
     pub fn add_counts(&mut self, counts: &Counts) {
-        if self.ipv4.is_finish_due() || self.ipv6.is_finish_due() {
-            self.finish_close();
-        }
         self.ipv4.add_counts(&counts.ipv4, &self.rules);
         self.ipv6.add_counts(&counts.ipv6, &self.rules);
-        if self.rules.has_baselines() {
-            let rules = &self.rules;
-            for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
-                if let Some(feed) = self.feeds.add_run(run, rules) {
-                    self.ipv4.mark_initial_observations(&counts.ipv4, ipv4.clone(), &feed, rules);
-                    self.ipv6.mark_initial_observations(&counts.ipv6, ipv6.clone(), &feed, rules);
-                }
-                let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
-                let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
-                if let Some(flush) = self.exports.add_run(run, rules) {
-                    self.ipv4.mark_flushed_observations(ipv4, flush, rules);
-                    self.ipv6.mark_flushed_observations(ipv6, flush, rules);
-                }
-            }
-        }
-        if counts.has_records && self.coverage == Coverage::Empty {
-            self.coverage = Coverage::Whole;
-        }
+        self.floods.add_counts(counts, &self.rules);
         self.anomalies.merge_anomalies(counts.anomalies);
     }
 
@@ -165,6 +130,7 @@ impl Detector {
     pub fn set_noise_key(&mut self, key: [u8; 32]) {
         self.ipv4.noise_key = NoiseKey::from_bytes(key);
         self.ipv6.noise_key = NoiseKey::from_bytes(key);
+        self.floods.set_noise_keys([&self.ipv4.noise_key, &self.ipv6.noise_key]);
     }
 
     /// Returns a lower bound on the probes that the /32 or /64 of `address` sent in the window of
@@ -181,7 +147,7 @@ impl Detector {
             epoch_seconds: self.rules.epoch_seconds,
             ipv4,
             ipv6,
-            feeds: self.feeds.clone(),
+            floods: Some(self.floods.save_state(&self.rules)),
         }
     }
 
@@ -193,13 +159,15 @@ impl Detector {
         }
         self.ipv4.restore_window(window.ipv4, &self.rules);
         self.ipv6.restore_window(window.ipv6, &self.rules);
-        self.feeds = window.feeds;
+        self.floods.restore_state(window.floods.unwrap_or_default(), &self.rules);
+        self.floods.set_noise_keys([&self.ipv4.noise_key, &self.ipv6.noise_key]);
         Ok(())
     }
 
     /// Lets a close, and a call that reaches the memory limit, use several threads.
     pub fn set_parallelism(&mut self, parallelism: Parallelism) {
         self.ipv4.parallelism = parallelism;
+        self.floods.ipv4.parallelism = parallelism;
     }
 
     /// Does the work on the counts so far that would otherwise delay the close of `epoch`. It is
@@ -207,6 +175,7 @@ impl Detector {
     pub fn prepare_close(&mut self, epoch: Epoch) {
         self.ipv4.prepare_close(epoch, &self.rules);
         self.ipv6.prepare_close(epoch, &self.rules);
+        self.floods.prepare_close(epoch, &self.rules);
     }
 
     /// The part of a further [`Self::prepare_close`] that handles the probes of unused space.
@@ -219,14 +188,13 @@ impl Detector {
     pub fn finish_close(&mut self) {
         self.ipv4.finish_close(&self.rules);
         self.ipv6.finish_close(&self.rules);
+        self.floods.finish_close(&self.rules);
     }
 
     /// Keeps the open epoch from lowering the baselines or ending a warm-up. Call it just before the close of
     /// an epoch that lacks records: the next whole one would exceed such a baseline like a flood.
     pub fn exclude_from_baselines(&mut self) {
-        self.coverage = self.coverage.min(Coverage::Partial);
-        self.ipv4.record_loss(&self.rules);
-        self.ipv6.record_loss(&self.rules);
+        self.floods.record_loss();
     }
 
     /// Adds the open epoch's probes so far to the window, and lowers no baseline. A detector
@@ -239,31 +207,26 @@ impl Detector {
     /// Closes the open epoch as `epoch`, and opens the next. Epochs may be skipped. If `epoch`
     /// precedes an earlier call's, the state from after it is discarded.
     pub fn close_epoch(&mut self, epoch: Epoch) -> EpochReport {
-        let (mut output, coverage) =
-            (Output::default(), mem::replace(&mut self.coverage, Coverage::Empty));
-        self.feeds.close_epoch(epoch, coverage, &self.rules);
-        self.exports.close_epoch(coverage, &self.rules);
-        if self.exports.is_between_flushes() {
-            self.coverage = Coverage::Whole;
-        }
+        let mut output = Output::default();
         self.finish_close();
         // Each window's contents show through its own limit already, so this shows a prober nothing new.
         self.ipv6.other_window_bytes = self.ipv4.count_window_bytes();
-        let dropped_entry_count = self.ipv4.close_epoch(epoch, coverage, &self.rules, &mut output)
-            + self.ipv6.close_epoch(epoch, coverage, &self.rules, &mut output);
+        let dropped_entry_count = self.floods.close_epoch(epoch, &self.rules, &mut output)
+            + self.ipv4.close_epoch(
+                epoch,
+                self.floods.ipv4.spoofed.clone(),
+                &self.rules,
+                &mut output,
+            )
+            + self.ipv6.close_epoch(
+                epoch,
+                self.floods.ipv6.spoofed.clone(),
+                &self.rules,
+                &mut output,
+            );
         output.add_probe_activity();
         let Output { mut report, mut evidence, .. } = output;
         self.lasting_votes.extend_report(&mut report, epoch, &self.ipv4.noise_key, &self.rules);
-
-        let floods = &mut evidence.flooded_destinations;
-        for flood in &*floods {
-            let rate = report.activity.flood_rates.entry(flood.vector).or_default();
-            *rate = rate.saturating_add(flood.packets_per_second);
-        }
-        let flooded_prefixes: BTreeSet<_> = floods.iter().map(|flood| flood.prefix).collect();
-        report.activity.flooded_destination_count = flooded_prefixes.len() as u64;
-        floods.sort_by_key(|flood| (Reverse(flood.packets_per_second), flood.prefix, flood.vector));
-        floods.truncate(MAX_LIST_LENGTH);
 
         retain_heaviest_sources(&mut evidence.sources);
         evidence.warnings =

@@ -5,11 +5,10 @@ use std::fmt;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
+use sodalis_sketch::Vector;
 
 use crate::address::{AddressFamily, Ipv4, Ipv6};
-use crate::flood::baselines::{Baselines, BaselinesV2};
-use crate::flood::feeds::Feeds;
-use crate::flood::peers::{Peers, PeersV2};
+use crate::flood::SavedFloods;
 use crate::scan::targets::Target;
 use crate::scan::unused_space::saved_entries::{SavedEntries, SavedEntry};
 use crate::scan::used_space::{UsedSpace, UsedSpaceV2};
@@ -18,7 +17,7 @@ use crate::secret::NoiseKey;
 /// Version 1 has no number, and starts with `epoch_seconds`. Later ones start with this marker,
 /// which is no epoch length, and their number.
 const VERSION_MARKER: u32 = 0;
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 /// The probes and the flood baselines of a member's closed epochs. It has no `Debug`, because they
 /// are secret.
@@ -26,21 +25,56 @@ pub struct SavedWindow {
     pub(crate) epoch_seconds: u32,
     pub(crate) ipv4: SavedFamily<Ipv4>,
     pub(crate) ipv6: SavedFamily<Ipv6>,
-    pub(crate) feeds: Feeds,
+    /// The flood state of versions 2 and 3 is discarded, because it was learned
+    /// by other rules.
+    pub(crate) floods: Option<SavedFloods>,
 }
 
+impl SavedWindow {
+    /// Returns `false` if the flood rules must start with a warm-up.
+    pub fn has_flood_state(&self) -> bool {
+        self.floods.is_some()
+    }
+}
+
+/// The encodings of the flood state in versions 2 and 3, which a reader must step over.
+type DestinationMap<T> = Vec<((u64, Vector), T)>;
+type FloodsV2 = (
+    (DestinationMap<[f64; 3]>, DestinationMap<f64>, u32, Option<Epoch>, u32),
+    Vec<Vec<Vec<(u64, f32, u128)>>>,
+);
+type FloodsV3 = (
+    (DestinationMap<([f64; 3], [f32; 6])>, [DestinationMap<f64>; 2], DestinationMap<u32>),
+    (DestinationMap<(Vec<[f64; 3]>, usize)>, u32, Option<Epoch>),
+    Vec<Vec<[Vec<(u64, [f32; 3], u128, u64, u16)>; 3]>>,
+);
+type FeedsV3 = (Vec<(u64, (u32, u32, bool, Option<Epoch>, bool))>, [Option<Epoch>; 2]);
+
 #[derive(Serialize, Deserialize)]
-#[serde(bound = "")]
-pub(crate) struct SavedFamily<F: AddressFamily> {
+#[serde(bound(serialize = "Floods: Serialize", deserialize = "Floods: DeserializeOwned"))]
+pub(crate) struct SavedFamily<F: AddressFamily, Floods = ()> {
     pub last_epoch: Option<Epoch>,
     pub last_noisy_epoch: Option<Epoch>,
     pub last_evicted_epoch: Option<Epoch>,
     pub entries: SavedEntries<F>,
     pub used_space: UsedSpace<F>,
-    pub baselines: Baselines,
-    /// By vector and partition.
-    pub peers: Vec<Vec<Peers>>,
+    /// Empty except in version 3.
+    pub floods: Floods,
     pub noise_key: NoiseKey,
+}
+
+impl<F: AddressFamily> From<SavedFamily<F, FloodsV3>> for SavedFamily<F> {
+    fn from(saved: SavedFamily<F, FloodsV3>) -> Self {
+        Self {
+            last_epoch: saved.last_epoch,
+            last_noisy_epoch: saved.last_noisy_epoch,
+            last_evicted_epoch: saved.last_evicted_epoch,
+            entries: saved.entries,
+            used_space: saved.used_space,
+            floods: (),
+            noise_key: saved.noise_key,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -50,22 +84,19 @@ struct SavedFamilyV2<F: AddressFamily> {
     last_noisy_epoch: Option<Epoch>,
     entries: SavedEntries<F>,
     used_space: UsedSpaceV2<F>,
-    baselines: BaselinesV2,
-    peers: Vec<Vec<PeersV2>>,
+    _floods: FloodsV2,
     noise_key: NoiseKey,
 }
 
 impl<F: AddressFamily> From<SavedFamilyV2<F>> for SavedFamily<F> {
     fn from(saved: SavedFamilyV2<F>) -> Self {
-        let convert_peers = |peers: Vec<PeersV2>| peers.into_iter().map(Peers::from).collect();
         Self {
             last_epoch: saved.last_epoch,
             last_noisy_epoch: saved.last_noisy_epoch,
             last_evicted_epoch: None,
             entries: saved.entries,
             used_space: saved.used_space.into(),
-            baselines: saved.baselines.into(),
-            peers: saved.peers.into_iter().map(convert_peers).collect(),
+            floods: (),
             noise_key: saved.noise_key,
         }
     }
@@ -94,8 +125,7 @@ impl<F: AddressFamily> From<SavedFamilyV1> for SavedFamily<F> {
             last_evicted_epoch: None,
             entries: saved.entries.into_iter().map(convert_entry).collect(),
             used_space: UsedSpace::default(),
-            baselines: Baselines::default(),
-            peers: Vec::new(),
+            floods: (),
             noise_key: NoiseKey::generate_key(),
         }
     }
@@ -103,7 +133,7 @@ impl<F: AddressFamily> From<SavedFamilyV1> for SavedFamily<F> {
 
 impl Serialize for SavedWindow {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (VERSION_MARKER, VERSION, self.epoch_seconds, &self.ipv4, &self.ipv6, &self.feeds)
+        (VERSION_MARKER, VERSION, self.epoch_seconds, &self.ipv4, &self.ipv6, &self.floods)
             .serialize(serializer)
     }
 }
@@ -128,22 +158,42 @@ impl<'de> Visitor<'de> for AnyVersion {
         let epoch_seconds = read_field(fields)?;
         if epoch_seconds != VERSION_MARKER {
             let [ipv4, ipv6]: [SavedFamilyV1; 2] = [read_field(fields)?, read_field(fields)?];
-            let feeds = Feeds::default();
-            return Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into(), feeds });
+            return Ok(SavedWindow {
+                epoch_seconds,
+                ipv4: ipv4.into(),
+                ipv6: ipv6.into(),
+                floods: None,
+            });
         }
         match read_field(fields)? {
             2 => {
                 let epoch_seconds = read_field(fields)?;
                 let ipv4: SavedFamilyV2<Ipv4> = read_field(fields)?;
                 let ipv6: SavedFamilyV2<Ipv6> = read_field(fields)?;
-                let feeds = Feeds::from_unknown_feeds(ipv4.baselines.get_last_warm_epoch());
-                Ok(SavedWindow { epoch_seconds, ipv4: ipv4.into(), ipv6: ipv6.into(), feeds })
+                Ok(SavedWindow {
+                    epoch_seconds,
+                    ipv4: ipv4.into(),
+                    ipv6: ipv6.into(),
+                    floods: None,
+                })
+            }
+            3 => {
+                let epoch_seconds = read_field(fields)?;
+                let ipv4: SavedFamily<Ipv4, FloodsV3> = read_field(fields)?;
+                let ipv6: SavedFamily<Ipv6, FloodsV3> = read_field(fields)?;
+                let _: FeedsV3 = read_field(fields)?;
+                Ok(SavedWindow {
+                    epoch_seconds,
+                    ipv4: ipv4.into(),
+                    ipv6: ipv6.into(),
+                    floods: None,
+                })
             }
             VERSION => Ok(SavedWindow {
                 epoch_seconds: read_field(fields)?,
                 ipv4: read_field(fields)?,
                 ipv6: read_field(fields)?,
-                feeds: read_field(fields)?,
+                floods: read_field(fields)?,
             }),
             version => Err(A::Error::custom(format_args!(
                 "the saved window has version {version}, expected at most {VERSION}"

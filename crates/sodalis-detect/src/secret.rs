@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{Prefix, Vector};
+use sodalis_sketch::Prefix;
 
 #[derive(Clone, Copy)]
 pub enum SecretLimit {
     UsedSpaceBytes,
-    BaselineRecords,
+    FloodRows,
     ConnectionCacheBytes,
 }
 
@@ -27,15 +27,10 @@ impl NoiseKey {
         Self(bytes)
     }
 
-    /// Returns a standard normal value, which is independent for each triple of arguments.
-    pub fn draw_normal(&self, epoch: Epoch, destination: u64, vector: Vector) -> f64 {
-        let [radius, angle] = self.draw_uniform([epoch.0, destination, vector as u64]);
+    /// Returns a standard normal value, which is independent for each pair of arguments.
+    pub fn draw_normal(&self, epoch: Epoch, key: u64) -> f64 {
+        let [radius, angle] = self.draw_uniform([epoch.0, key, 0]);
         (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()
-    }
-
-    /// Returns a value in (0, 1] that is the same in every epoch, so that it cannot be averaged out.
-    pub fn draw_constant(&self, destination: u64, vector: Vector) -> f64 {
-        self.draw_uniform([u64::MAX, destination, vector as u64])[0]
     }
 
     /// Returns a value of `range` that is the same in every epoch. Ordinary traffic counts towards

@@ -4,12 +4,17 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::config::deserialize_prefixes;
 use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
-use sodalis_sketch::Prefix;
 
 use crate::address::{AddressFamily, canonicalize_prefix};
-use crate::scan::row::{COUNT_SCALE, Row};
+use crate::flood::buckets::Volume;
+use crate::flood::destinations::Destination;
+use crate::scan::row::Row;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
+/// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.
+const MAX_PACKET_AGE_SECONDS: u32 = 160;
+/// A reflector needs this part of `flood_min_sampled_packets`.
+const REFLECTOR_SAMPLE_FRACTION: f32 = 0.2;
 
 /// A member's address space and its own detection settings.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,21 +156,24 @@ pub(crate) struct Rules {
     pub scan_min_probes: u32,
     pub scan_min_destinations: u32,
     pub scan_used_space: bool,
-    pub flood_min_sampled_packets: u32,
+    flood_min_sampled_packets: u32,
     /// The time constant of the baselines, or 0 without them.
     pub baseline_epochs: u32,
     /// `flood_noise_packets_per_second`, for an epoch.
     pub flood_noise_packets: f64,
     /// `flood_min_source_packets_per_second`, for an epoch.
-    pub flood_min_source_packets: u64,
-    /// The lowest `flood_min_sampled_packets` and `flood_min_source_packets` of these rules and of
-    /// pending ones. Peers are learned by them.
-    pub lowest_sender_thresholds: (u32, u64),
+    pub flood_min_source_packets: f32,
+    /// `flood_window_seconds`. Both 0 and 1 stand for the open epoch alone.
+    pub flood_window_epochs: u32,
+    /// The epochs, the open one included, to which a record can add packets.
+    pub bucket_count: u32,
     pub vote_lifetime_epochs: u32,
     pub vote_repeat_percent: u32,
     pub allowlist: Vec<IpNet>,
     memory_limit_bytes: usize,
     flood_min_packets_per_second: u64,
+    /// The consortium's threshold in bytes over that in packets. A member raises both together.
+    flood_bytes_per_packet: f32,
     overrides: Vec<DestinationOverride>,
 }
 
@@ -185,8 +193,6 @@ impl Rules {
             consortium.flood_min_sampled_packets,
             policy.flood_min_sampled_packets,
         );
-        let flood_min_source_packets =
-            consortium.flood_min_source_packets_per_second.saturating_mul(epoch_seconds.into());
         Self {
             epoch_seconds,
             window_epochs: consortium.scan_window_seconds.div_ceil(epoch_seconds),
@@ -197,8 +203,17 @@ impl Rules {
             baseline_epochs: consortium.flood_baseline_seconds.div_ceil(epoch_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64
                 * f64::from(epoch_seconds),
-            flood_min_source_packets,
-            lowest_sender_thresholds: (flood_min_sampled_packets, flood_min_source_packets),
+            flood_min_source_packets: consortium.flood_min_source_packets_per_second as f32
+                * epoch_seconds as f32,
+            flood_window_epochs: consortium
+                .flood_window_seconds
+                .div_ceil(epoch_seconds)
+                .min(u8::MAX.into()),
+            bucket_count: MAX_PACKET_AGE_SECONDS.div_ceil(epoch_seconds).max(2),
+            flood_bytes_per_packet: match consortium.flood_min_bits_per_second {
+                0 => f32::INFINITY,
+                bits => bits as f32 / 8.0 / min_rate as f32,
+            },
             vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
             allowlist: allowlist.copied().map(canonicalize_prefix).collect(),
@@ -215,44 +230,49 @@ impl Rules {
         self.baseline_epochs > 0
     }
 
-    /// Returns whether what was learned of traffic until `last_epoch` says little about `epoch`.
-    pub fn is_stale(&self, last_epoch: Epoch, epoch: Epoch) -> bool {
-        epoch.0.abs_diff(last_epoch.0) > 6 * u64::from(self.baseline_epochs)
+    /// Returns whether a flood vote of `last_epoch` is still held in `epoch`.
+    pub fn is_in_flood_window(&self, last_epoch: Epoch, epoch: Epoch) -> bool {
+        epoch.0.wrapping_sub(last_epoch.0) < self.flood_window_epochs.into()
     }
 
-    /// Returns `flood_min_sampled_packets`, times [`COUNT_SCALE`].
-    pub fn get_flood_min_count(&self) -> u64 {
-        u64::from(self.flood_min_sampled_packets) * COUNT_SCALE
+    /// Returns the samples in the flood window that the sender of a direct flood needs.
+    pub fn get_direct_min_samples(&self) -> f32 {
+        self.flood_min_sampled_packets as f32
     }
 
-    /// Returns the lowest value of [`Self::get_flood_min_packets`].
-    pub fn get_lowest_flood_packets(&self) -> f64 {
+    /// Returns the same for a reflector. One sample never suffices, because it may be spoofed.
+    pub fn get_reflector_min_samples(&self) -> f32 {
+        let samples = self.get_direct_min_samples();
+        match self.flood_window_epochs {
+            0 => samples,
+            _ => (samples * REFLECTOR_SAMPLE_FRACTION).max(2.0).min(samples),
+        }
+    }
+
+    /// Returns the lowest value of [`Self::get_flood_threshold`].
+    pub fn get_lowest_flood_threshold(&self) -> Volume {
         let rates = self.overrides.iter().map(|entry| entry.flood_min_packets_per_second);
-        rates.fold(self.flood_min_packets_per_second, u64::min) as f64
-            * f64::from(self.epoch_seconds)
+        self.convert_to_threshold(rates.fold(self.flood_min_packets_per_second, u64::min))
     }
 
-    /// Returns the estimated packets in an epoch at which the /24 or /48 at `index` is flooded.
-    pub fn get_flood_min_packets<F: AddressFamily>(&self, index: u64) -> u64 {
-        let destination = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
-        self.select_flood_min_packets(|prefix| {
-            prefix.contains(&destination) || destination.contains(&prefix)
-        })
-    }
-
-    /// Returns the same for the carpet bombing of `region`. Only overrides of all of it apply.
-    pub fn get_region_min_packets<F: AddressFamily>(&self, region: u64) -> u64 {
-        let [first, last] = [0, (1 << F::REGION_BITS) - 1].map(|offset| {
-            Prefix { level: F::SOURCE_LEVEL, index: region << F::REGION_BITS | offset }.to_network()
-        });
-        self.select_flood_min_packets(|prefix| prefix.contains(&first) && prefix.contains(&last))
-    }
-
-    fn select_flood_min_packets(&self, is_matching: impl Fn(IpNet) -> bool) -> u64 {
-        let rate = (self.overrides.iter().filter(|entry| is_matching(entry.prefix)))
+    /// Returns the excess in an epoch at which `destination` is flooded. An override applies to every
+    /// prefix that it overlaps, and to a region only if it covers all of it.
+    pub fn get_flood_threshold<F: AddressFamily>(&self, destination: Destination) -> Volume {
+        let is_matching = |entry: &&DestinationOverride| {
+            let network = destination.to_network::<F>();
+            entry.prefix.contains(&network)
+                || (matches!(destination, Destination::Prefix(_))
+                    && network.contains(&entry.prefix))
+        };
+        let rate = (self.overrides.iter().filter(is_matching))
             .max_by_key(|entry| (entry.prefix.prefix_len(), entry.flood_min_packets_per_second))
             .map_or(self.flood_min_packets_per_second, |entry| entry.flood_min_packets_per_second);
-        rate.saturating_mul(self.epoch_seconds.into())
+        self.convert_to_threshold(rate)
+    }
+
+    fn convert_to_threshold(&self, packets_per_second: u64) -> Volume {
+        let packets = packets_per_second as f32 * self.epoch_seconds as f32;
+        Volume { packets, bytes: packets * self.flood_bytes_per_packet }
     }
 
     pub fn get_max_row_count<F: AddressFamily>(&self) -> usize {
@@ -264,10 +284,10 @@ impl Rules {
         // The divisors leave room for two families, for copies during a merge, and for the report.
         self.memory_limit_bytes
             / match structure {
-                Structure::Rows => 6,
-                Structure::Window | Structure::UsedSpace | Structure::Destinations => 8,
-                Structure::LongFlows | Structure::LastingVotes => 32,
-                Structure::Peers => 64,
+                Structure::Destinations => 5,
+                Structure::Rows | Structure::FloodRows => 6,
+                Structure::Window | Structure::UsedSpace | Structure::HeldVotes => 8,
+                Structure::UsualRates | Structure::Contacts | Structure::LastingVotes => 32,
             }
     }
 }
@@ -278,9 +298,10 @@ pub(crate) enum Structure {
     Rows,
     Window,
     Destinations,
-    LongFlows,
+    FloodRows,
+    HeldVotes,
+    UsualRates,
+    Contacts,
     UsedSpace,
     LastingVotes,
-    /// Those of one vector.
-    Peers,
 }

@@ -3,10 +3,10 @@
 
 use std::hash::BuildHasher;
 
+use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
 use crate::exporter::{Arrival, Exporter};
 use crate::health::LONG_FLOW_MILLIS;
-use crate::{Correction, FlowRecord};
 
 /// About 20 MiB.
 const MAX_FLOWS: usize = 1 << 18;
@@ -126,9 +126,8 @@ impl DurationTable {
         let is_active = export_unix_millis.saturating_sub(end_unix_millis)
             <= MAX_EXPORT_DELAY_MILLIS + MAX_PACKET_GAPS * packet_gap_millis;
         let exporter_age_millis = exporter.measure_age_millis(arrival_unix_millis);
-        if duration_millis < stated_millis && u64::from(stated_millis) > exporter_age_millis {
-            record.correction = Some(Correction::FlowStart);
-        }
+        record.predates_exporter =
+            duration_millis < stated_millis && u64::from(stated_millis) > exporter_age_millis;
         record.duration_millis = Some(duration_millis);
 
         if previous.is_none() && self.flows.is_full() {

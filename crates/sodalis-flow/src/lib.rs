@@ -34,7 +34,7 @@ pub use file::{BatchDetails, FileError, FileFormat, FlowFile, RecordOrigin, is_f
 pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
 pub use identity::{ExporterId, StreamKey};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
-pub use record::{Correction, Direction, FlowRecord, protocol, visit_matching_records};
+pub use record::{Direction, FlowRecord, protocol, visit_matching_records};
 pub use selection::{
     KeyTests, OmittedRecords, OmittedTotals, RecordKey, RecordKeys, RecordSelector,
 };

@@ -20,16 +20,6 @@ pub enum Direction {
     Egress,
 }
 
-/// Why a flood baseline that was learned from an exporter's earlier records may lack a record's traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Correction {
-    /// Release 0.2.0 ignored such a record, or read another rate or packet size.
-    Format,
-    /// It is a delta with its flow's start time, which precedes the exporter's first datagram. The
-    /// flow's first two records were spread over its whole age.
-    FlowStart,
-}
-
 /// One flow record or packet sample. `None` means that the export lacks the field.
 ///
 /// The fields hold what was exported. Exporters overload some of them, so classification reads
@@ -84,8 +74,10 @@ pub struct FlowRecord {
     /// In the reverse record of a biflow, which has no `direction`, that of the forward record.
     #[serde(skip)]
     pub forward_direction: Option<Direction>,
+    /// Whether it is a delta with its flow's start time, which precedes the exporter's first datagram.
+    /// The flow's first two records were then spread over its whole age, and showed too low a rate.
     #[serde(skip)]
-    pub correction: Option<Correction>,
+    pub predates_exporter: bool,
 }
 
 impl FlowRecord {
@@ -109,7 +101,7 @@ impl FlowRecord {
         input_interface: None,
         direction: None,
         forward_direction: None,
-        correction: None,
+        predates_exporter: false,
     };
 
     /// Removes the direction egress if the flow leaves through its input interface. A probe such as

@@ -188,10 +188,9 @@ impl EpochCounter {
         let DecodedRecords { records, omitted, exporter } = decoded;
         if let Some(pending) = &mut self.pending {
             pending.counter.set_exporter(*exporter);
-            pending.counter.set_epoch(pending.epoch, pending.assignment.timing.epoch_seconds);
-            let millis = pending.reading.get_past_millis(self.max_age);
-            let has_records = !records.is_empty() || omitted.totals.record_count > 0;
-            pending.counter.set_arrival(has_records.then_some(millis));
+            let epoch_millis = pending.assignment.timing.get_epoch_millis();
+            let remaining_millis = pending.get_time_to_close().as_millis() as u64;
+            pending.counter.set_arrival(epoch_millis.saturating_sub(remaining_millis));
             pending.counter.add_selected_records(records, omitted);
             if let Some(watched) = &pending.assignment.watched_sources {
                 pending.traffic += watched.measure_records(records, omitted.totals);

@@ -15,8 +15,8 @@ pub(super) struct Merger {
     detector: Detector,
     consortium: watch::Receiver<Arc<Consortium>>,
     member: watch::Receiver<MemberSettings>,
-    /// The version whose settings `detector` has, and the newest one at that time.
-    applied_versions: (u32, u32),
+    /// The version whose settings `detector` has.
+    applied_version: u32,
     open_epoch: Epoch,
     /// Until it is set, `open_epoch` may be that of a wrong wall clock.
     is_started: bool,
@@ -47,7 +47,7 @@ impl Merger {
             detector,
             consortium,
             member,
-            applied_versions: (configuration.version, configuration.version),
+            applied_version: configuration.version,
             open_epoch,
             is_started: false,
             has_loss: false,
@@ -60,15 +60,11 @@ impl Merger {
     fn apply_settings(&mut self) {
         let history = self.consortium.borrow().clone();
         let Configuration { version, detection, .. } = history.get_configuration(self.open_epoch);
-        let versions = (*version, history.get_latest().version);
-        let applied_versions = std::mem::replace(&mut self.applied_versions, versions);
-        if applied_versions != versions || self.member.has_changed().unwrap_or(false) {
+        let is_new_version = std::mem::replace(&mut self.applied_version, *version) != *version;
+        if is_new_version || self.member.has_changed().unwrap_or(false) {
             let member = self.member.borrow_and_update().clone();
             self.detector.update_settings(detection, &member);
-            for pending in history.list_versions_from(self.open_epoch).skip(1) {
-                self.detector.add_pending_settings(&pending.detection, &member);
-            }
-            if applied_versions.0 != *version {
+            if is_new_version {
                 warn_about_thresholds(&member, detection);
             }
         }

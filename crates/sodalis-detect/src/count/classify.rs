@@ -4,29 +4,26 @@ use std::ops::RangeInclusive;
 
 use sodalis_flow::protocol::{ICMP, ICMPV6, TCP, UDP};
 use sodalis_flow::{FlowRecord, RecordKey};
-use sodalis_sketch::{Service, Vector};
+use sodalis_sketch::Service;
 
-const FIN: u8 = 0x01;
-const SYN: u8 = 0x02;
-const RST: u8 = 0x04;
+use crate::flood::classify::get_amplification_vector;
+
+pub const FIN: u8 = 0x01;
+pub const SYN: u8 = 0x02;
+pub const RST: u8 = 0x04;
 const PSH: u8 = 0x08;
-const ACK: u8 = 0x10;
-const CONTROL_FLAGS: u8 = FIN | SYN | RST | PSH | ACK;
+pub const ACK: u8 = 0x10;
+pub const CONTROL_FLAGS: u8 = FIN | SYN | RST | PSH | ACK;
 
-const GRE: u8 = 47;
-const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
+pub const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 /// Linux's. Windows and macOS start at 49,152.
-const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+pub const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 const ICMP_ECHO_REQUEST: u8 = 8;
 const ICMPV6_ECHO_REQUEST: u8 = 128;
 
-/// The most sampled packets that a random-port flood sends to one port. More make a stream.
-pub const MAX_PACKETS_PER_RANDOM_PORT: u64 = 4;
-/// The largest mean packet of an ACK flood or a login attempt. Mirai's ACKs carry 512 bytes.
+/// The largest mean packet of a login attempt.
 const MAX_SMALL_PACKET_BYTES: u64 = 600;
-/// Ordinary DNS answers are shorter.
-const MIN_AMPLIFIED_DNS_BYTES: u64 = 512;
 /// The packets that a client sends in one connection with a few failed logins. A check of the
 /// banner has fewer, and a session more.
 pub const LOGIN_PACKETS: RangeInclusive<u64> = 11..=60;
@@ -37,7 +34,7 @@ pub fn count_packets(record: &FlowRecord) -> u64 {
     record.packets.unwrap_or(1).max(1)
 }
 
-/// Returns whether `record` has only SYNs. Then it is a probe of any address, and has [`Vector::Syn`].
+/// Returns whether `record` has only SYNs. Then it is a probe of any address.
 #[inline(always)]
 pub fn is_syn(record: &FlowRecord) -> bool {
     (record.protocol == Some(TCP)) & (record.tcp_flags == Some(SYN)) & !record.is_later_fragment
@@ -55,21 +52,18 @@ pub fn is_established(record: &FlowRecord) -> bool {
 pub fn is_server_data(record: &FlowRecord) -> bool {
     let (protocol, flags) = (record.protocol.unwrap_or(0), record.tcp_flags.unwrap_or(0));
     let kinds = find_server_kinds(protocol, flags, record.src_port.unwrap_or(0));
-    (kinds & (TCP_SERVER | QUIC_SERVER) != 0) & !record.is_later_fragment
+    (kinds != 0) & !record.is_later_fragment
 }
 
-/// Returns whether the record of `key` is a server's data or an ordinary DNS answer. A
+/// Returns whether the record of `key` is a server's data. A
 /// [`Counter`](crate::Counter) needs those only as [`OmittedRecords`](sodalis_flow::OmittedRecords).
 #[inline(always)]
 pub fn is_omittable(key: RecordKey) -> bool {
-    let is_small = u64::from(key.bytes) < u64::from(key.packets) * MIN_AMPLIFIED_DNS_BYTES;
-    let mask = TCP_SERVER | QUIC_SERVER | (u8::from(is_small) * DNS_SERVER);
-    find_server_kinds(key.protocol, key.tcp_flags, key.src_port) & mask != 0
+    find_server_kinds(key.protocol, key.tcp_flags, key.src_port) != 0
 }
 
 const TCP_SERVER: u8 = 1;
 const QUIC_SERVER: u8 = 2;
-const DNS_SERVER: u8 = 4;
 
 /// Returns the kinds of server whose data have these fields.
 #[inline(always)]
@@ -80,18 +74,16 @@ fn find_server_kinds(protocol: u8, tcp_flags: u8, source_port: u16) -> u8 {
         let (mut tables, mut index) = ([[0; 256]; 4], 0);
         while index < 256 {
             let flags = index as u8 & CONTROL_FLAGS;
-            let has_data = flags & ACK != 0 && flags != SYN | ACK;
-            tables[1][index] = (has_data as u8 * TCP_SERVER) | QUIC_SERVER | DNS_SERVER;
+            let has_data = flags & ACK != 0 && flags != SYN | ACK && flags != RST | ACK;
+            tables[1][index] = (has_data as u8 * TCP_SERVER) | QUIC_SERVER;
             tables[2][index] = ((index as u16) < FIRST_UNPRIVILEGED_PORT >> 8) as u8 * TCP_SERVER;
             tables[3][index] = TCP_SERVER;
             index += 1;
         }
         tables[0][TCP as usize] = TCP_SERVER;
-        tables[0][UDP as usize] = QUIC_SERVER | DNS_SERVER;
+        tables[0][UDP as usize] = QUIC_SERVER;
         tables[2][443 >> 8] |= QUIC_SERVER;
         tables[3][443 & 0xff] |= QUIC_SERVER;
-        tables[2][0] |= DNS_SERVER;
-        tables[3][53] |= DNS_SERVER;
         tables
     };
     let [port_high, port_low] = source_port.to_be_bytes();
@@ -122,44 +114,10 @@ pub fn is_probe(record: &FlowRecord) -> bool {
     }
 }
 
-/// Returns the flood vector of a `record` that ordinary traffic has too, and for which
-/// [`get_vector`] returns none. Only a baseline can tell such a flood.
-#[inline(always)]
-pub fn get_baseline_vector(record: &FlowRecord) -> Option<Vector> {
-    if record.protocol? == GRE {
-        return Some(Vector::Gre);
-    }
-    let (source_port, destination_port) = record.get_ports()?;
-    if record.protocol? == UDP {
-        // Resolvers and the peers of a VPN or relay send to the other session ports.
-        let is_covered = !is_session_port(source_port)
-            && (destination_port == 443 || !is_session_port(destination_port));
-        return is_covered.then_some(Vector::Udp);
-    }
-    let flags = record.get_tcp_flags()? & CONTROL_FLAGS;
-    if flags == SYN | ACK {
-        return Some(Vector::SynAck);
-    }
-    let is_bare = flags & !(ACK | RST) == 0 && has_small_packets(record);
-    (is_bare && !is_server_port(TCP, source_port)).then_some(Vector::AckRst)
-}
-
 #[inline]
 pub fn has_small_packets(record: &FlowRecord) -> bool {
     let max_bytes = count_packets(record).saturating_mul(MAX_SMALL_PACKET_BYTES);
     record.bytes.is_some_and(|bytes| bytes <= max_bytes)
-}
-
-/// Returns whether the UDP `record` could hold the first fragments of a service's answers.
-#[inline]
-pub fn may_be_amplified(record: &FlowRecord) -> bool {
-    record.src_port.is_some_and(|port| port < FIRST_EPHEMERAL_PORT) && !has_small_packets(record)
-}
-
-/// Returns whether the UDP `record` is from the port of a server.
-#[inline]
-pub fn has_udp_server_port(record: &FlowRecord) -> bool {
-    record.src_port.is_some_and(|port| is_server_port(UDP, port))
 }
 
 /// Returns whether `record` is a probe, given that it is addressed to used space.
@@ -188,64 +146,16 @@ pub fn find_connection_boundaries(record: &FlowRecord) -> [bool; 2] {
     [SYN, FIN | RST].map(|flags| record.tcp_flags.unwrap_or(0) & flags != 0)
 }
 
-/// Returns the flood vector that `record` would belong to if its destination were flooded.
-#[inline(always)]
-pub fn get_vector(record: &FlowRecord) -> Option<Vector> {
-    // `Fragment` is reflected traffic, so it would exempt a sender of large pings from its block.
-    if record.is_fragment() && !matches!(record.protocol, Some(ICMP | ICMPV6)) {
-        return Some(Vector::Fragment);
-    }
-    match record.protocol? {
-        TCP => (record.get_tcp_flags()? & (SYN | ACK | RST | FIN) == SYN).then_some(Vector::Syn),
-        UDP => get_udp_vector(record),
-        ICMP | ICMPV6 => Some(Vector::Icmp),
-        _ => None,
-    }
-}
-
-#[inline]
-fn get_udp_vector(record: &FlowRecord) -> Option<Vector> {
-    let (source_port, destination_port) = record.get_ports()?;
-    let packets = count_packets(record);
-    if let Some(vector) = get_amplification_vector(source_port) {
-        // The other protocols' ordinary answers are far below 200 bytes.
-        let min_packet_bytes = if vector == Vector::Dns { MIN_AMPLIFIED_DNS_BYTES } else { 200 };
-        return (record.bytes? >= packets.saturating_mul(min_packet_bytes)).then_some(vector);
-    }
-    let is_session = is_session_port(source_port) || is_session_port(destination_port);
-    (!is_session && packets <= MAX_PACKETS_PER_RANDOM_PORT).then_some(Vector::Udp)
-}
-
-/// Returns the amplification protocol whose servers answer from UDP port `source_port`.
-#[inline]
-pub fn get_amplification_vector(source_port: u16) -> Option<Vector> {
-    Some(match source_port {
-        19 => Vector::Chargen,
-        53 => Vector::Dns,
-        111 => Vector::Portmap,
-        123 => Vector::Ntp,
-        137 => Vector::Netbios,
-        161 => Vector::Snmp,
-        389 => Vector::Cldap,
-        1900 => Vector::Ssdp,
-        3702 => Vector::WsDiscovery,
-        5353 => Vector::Mdns,
-        5683 => Vector::Coap,
-        11211 => Vector::Memcached,
-        _ => return None,
-    })
-}
-
 /// Returns whether UDP on `port` is DNS, NTP, QUIC, a VPN or a media relay, whose servers talk to
 /// many client ports.
 #[inline]
-fn is_session_port(port: u16) -> bool {
+pub fn is_session_port(port: u16) -> bool {
     matches!(port, 53 | 123 | 443 | 1194 | 3478 | 4500 | 8801 | 51820)
 }
 
 /// Returns whether a packet from `port` is a server's reply.
 #[inline]
-fn is_server_port(protocol: u8, port: u16) -> bool {
+pub fn is_server_port(protocol: u8, port: u16) -> bool {
     (1..FIRST_UNPRIVILEGED_PORT).contains(&port)
         || match protocol {
             UDP => is_session_port(port) || get_amplification_vector(port).is_some(),

@@ -6,44 +6,37 @@
 
 use std::cell::Cell;
 use std::net::IpAddr;
-use std::ops::Range;
 use std::{fmt, mem};
 
 use bytemuck::{Pod, Zeroable};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
-use sodalis_flow::{Correction, ExporterId, FlowRecord, OmittedRecords, visit_matching_records};
-use sodalis_protocol::Epoch;
+use sodalis_flow::{ExporterId, FlowRecord, OmittedRecords, visit_matching_records};
 use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::count::classify::{
-    count_packets, find_connection_boundaries, get_baseline_vector, get_vector, has_small_packets,
-    has_udp_server_port, is_established, is_login_port, is_probe, is_server_data, is_syn,
-    is_used_space_probe, may_be_amplified,
+    count_packets, find_connection_boundaries, has_small_packets, is_established, is_login_port,
+    is_probe, is_server_data, is_syn, is_used_space_probe,
 };
+use crate::flood::classify::{Purpose, classify_record, get_packet_bytes};
+use crate::flood::contacts::{hash_peer, hash_server, is_voluntary};
 use crate::flood::feeds::{FeedRecorder, FeedRun};
-use crate::flood::flushes::EndTimes;
-use crate::flood::short_timeouts::ShortTimeouts;
+use crate::flood::row::FlowKind;
 
 const _: () = assert!(cfg!(target_endian = "little"), "observations are sent as little-endian");
 
 const IS_PROBE: u8 = 0x80;
 const IS_UNUSED: u8 = 0x40;
-const NEEDS_BASELINE: u8 = 0x20;
+const PREDATES_EXPORTER: u8 = 0x20;
 /// These three replace the bits above in a [`Login`].
 const HAS_END: u8 = IS_PROBE;
 const HAS_START: u8 = IS_UNUSED;
-const HAS_LARGE_PACKETS: u8 = NEEDS_BASELINE;
+const HAS_LARGE_PACKETS: u8 = PREDATES_EXPORTER;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
-/// Replaces the index of [`Vector::Udp`], together with either or both of the next two bits.
-const FLAGGED_UDP_INDEX: u8 = 0x18;
-const MAY_BE_ANSWER: u8 = 0x01;
-const HAS_SERVER_PORT: u8 = 0x02;
-const UDP_FLAGS: u8 = MAY_BE_ANSWER | HAS_SERVER_PORT;
-const _: () = assert!(Vector::ALL.len() <= FLAGGED_UDP_INDEX as usize);
+const _: () = assert!(Vector::ALL.len() <= VECTOR_INDEX_MASK as usize);
 /// One of these two, or 0, replaces the vector in a [`Login`].
 const MAY_BE_SAMPLED: u8 = VECTOR_INDEX_MASK;
 const LACKS_ACK: u8 = 1;
@@ -53,9 +46,9 @@ pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
 pub const TCP_CODE: u8 = 1;
 const UDP_CODE: u8 = 2;
 const ICMP_CODE: u8 = 3;
-/// The bits of [`Observation::protocol_code`] from this one on hold the deferred fraction.
-const DEFERRED_SHIFT: u32 = 2;
-const DEFERRED_DENOMINATOR: u8 = 1 << (u8::BITS - DEFERRED_SHIFT);
+/// The [`Observation::duration_millis`] of a record that has no times.
+const UNKNOWN_DURATION: u32 = u32::MAX;
+const MILLIS_PER_DECISECOND: i64 = 100;
 
 /// Single TCP segments of a feed with a lower interval are sampled down to about this one. A source
 /// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
@@ -74,13 +67,20 @@ pub struct Observation<Host, Address> {
     pub destination: Address,
     pub sampled_packets: u32,
     pub sampling_interval: u32,
-    pub duration_millis: u32,
+    duration_millis: u32,
+    /// The time of the last packet, after the start of the epoch in which the record arrived.
+    end_deciseconds: i16,
+    /// The mean length of a packet.
+    pub packet_bytes: u16,
+    pub source_port: u16,
     /// The destination port, of TCP or UDP.
     pub port: u16,
     /// The index in [`CODED_PROTOCOLS`] of TCP or UDP for a record with ports, and of ICMP for
-    /// either ICMP version. The high 6 bits hold [`Self::get_deferred_fraction`].
+    /// either ICMP version.
     pub protocol_code: u8,
     class: u8,
+    /// The index in [`Purpose::ALL`].
+    purpose_index: u8,
 }
 
 pub type FamilyObservation<F> =
@@ -99,34 +99,32 @@ impl<Host, Address> Observation<Host, Address> {
         self.class & IS_UNUSED != 0
     }
 
-    /// Returns whether the vector is from [`get_baseline_vector`].
-    pub fn needs_baseline(&self) -> bool {
-        self.class & NEEDS_BASELINE != 0
+    /// See [`FlowRecord::predates_exporter`].
+    pub fn predates_exporter(&self) -> bool {
+        self.class & PREDATES_EXPORTER != 0
     }
 
-    pub fn get_vector(&self) -> Option<Vector> {
-        let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK)).copied();
-        vector.or(self.has_udp_flag(UDP_FLAGS).then_some(Vector::Udp))
+    /// Returns the result of [`classify_record`].
+    pub fn get_flood_class(&self) -> Option<(Vector, Purpose)> {
+        let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK))?;
+        Some((*vector, *Purpose::ALL.get(usize::from(self.purpose_index))?))
     }
 
-    fn has_udp_flag(&self, flags: u8) -> bool {
-        self.class & VECTOR_INDEX_MASK & !UDP_FLAGS == FLAGGED_UDP_INDEX && self.class & flags != 0
+    pub fn get_flow_kind(&self) -> FlowKind {
+        match self.protocol_code {
+            TCP_CODE => FlowKind::Tcp,
+            UDP_CODE => FlowKind::Udp,
+            _ => FlowKind::Portless,
+        }
     }
 
-    /// Returns whether it has [`Vector::Udp`], and [`has_udp_server_port`] holds.
-    pub fn has_server_port(&self) -> bool {
-        self.has_udp_flag(HAS_SERVER_PORT)
+    pub fn get_duration_millis(&self) -> Option<u32> {
+        Some(self.duration_millis).filter(|&millis| millis != UNKNOWN_DURATION)
     }
 
-    /// Returns whether it has [`Vector::Udp`], but could be from a reflector on an unlisted port.
-    pub fn may_be_answer(&self) -> bool {
-        self.has_udp_flag(MAY_BE_ANSWER)
-    }
-
-    /// Returns the fraction of its packets that counts in the next epoch, if there is one.
-    pub fn get_deferred_fraction(&self) -> Option<f64> {
-        let numerator = self.protocol_code >> DEFERRED_SHIFT;
-        (numerator > 0).then(|| f64::from(numerator) / f64::from(DEFERRED_DENOMINATOR))
+    /// Returns the time of the last packet after the start of the epoch in which the record arrived.
+    pub fn get_end_millis(&self) -> i64 {
+        i64::from(self.end_deciseconds) * MILLIS_PER_DECISECOND
     }
 
     pub fn estimate_packets(&self) -> u64 {
@@ -145,40 +143,19 @@ fn create_observation<F: AddressFamily>(
         None => (if record.is_icmp() { ICMP_CODE } else { 0 }, 0),
     };
     Observation {
+        end_deciseconds: 0,
+        packet_bytes: get_packet_bytes(record),
+        source_port: record.get_ports().map_or(0, |ports| ports.0),
+        purpose_index: 0,
         host: F::get_host(source),
         destination,
         sampled_packets: count_packets(record).try_into().unwrap_or(u32::MAX),
         sampling_interval: record.sampling_interval.map_or(1, u32::from),
-        duration_millis: record.duration_millis.unwrap_or(0),
+        duration_millis: record.duration_millis.unwrap_or(UNKNOWN_DURATION),
         port,
         protocol_code,
         class,
     }
-}
-
-#[inline(always)]
-fn defer_excess<F: AddressFamily>(
-    mut observation: FamilyObservation<F>,
-    record: &FlowRecord,
-    timeouts: &mut ShortTimeouts,
-) -> FamilyObservation<F> {
-    let mut fraction = timeouts.find_deferred_fraction(record);
-    if timeouts.flushes.applies_to_duration(observation.duration_millis)
-        && fraction.is_none()
-        && let Some(vector) = observation.get_vector()
-    {
-        let key = (F::get_destination_prefix(observation.destination), vector);
-        fraction = timeouts.flushes.add_record(
-            record.dst_addr.is_ipv6(),
-            key,
-            observation.estimate_packets(),
-        );
-    }
-    if let Some(fraction) = fraction {
-        let numerator = (fraction * f64::from(DEFERRED_DENOMINATOR)).round() as u8;
-        observation.protocol_code |= numerator.min(DEFERRED_DENOMINATOR - 1) << DEFERRED_SHIFT;
-    }
-    observation
 }
 
 /// A TCP record to a port for which [`is_login_port`] holds. It is established, or else it is the
@@ -241,26 +218,14 @@ pub struct FamilyCounts<F: AddressFamily> {
     /// The source of each established TCP record of a client, and of some of the servers'.
     #[serde(with = "pod_bytes")]
     pub established_hosts: Vec<Unaligned<F::Host>>,
-    /// In ascending order of their indices.
+    /// See [`crate::flood::contacts`].
     #[serde(with = "pod_bytes")]
-    corrections: Vec<IndexedCorrection>,
-}
-
-/// The [`Correction`] of one of [`FamilyCounts::observations`].
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, packed)]
-struct IndexedCorrection {
-    index: u32,
-    is_flow_start: u8,
+    pub contacts: Vec<Unaligned<u32>>,
 }
 
 impl<F: AddressFamily> FamilyCounts<F> {
     fn merge_counts(&mut self, other: Self) {
-        let offset = self.observations.len() as u32;
-        self.corrections.extend(other.corrections.iter().map(|&correction| IndexedCorrection {
-            index: correction.index.saturating_add(offset),
-            ..correction
-        }));
+        self.contacts.extend(other.contacts);
         self.observations.extend(other.observations);
         self.logins.extend(other.logins);
         self.established_hosts.extend(other.established_hosts);
@@ -270,38 +235,32 @@ impl<F: AddressFamily> FamilyCounts<F> {
         size_of_val(&*self.observations)
             + size_of_val(&*self.logins)
             + size_of_val(&*self.established_hosts)
-            + size_of_val(&*self.corrections)
+            + size_of_val(&*self.contacts)
     }
 
-    /// Returns the observations in `range`, each with its correction.
-    pub fn list_observations(
-        &self,
-        range: Range<usize>,
-    ) -> impl Iterator<Item = (&FamilyObservation<F>, Option<Correction>)> {
-        let start = self.corrections.partition_point(|it| (it.index as usize) < range.start);
-        let mut corrections = self.corrections[start..].iter().peekable();
-        let observations = self.observations.get(range.clone()).unwrap_or_default();
-        observations.iter().zip(range).map(move |(observation, index)| {
-            let correction = corrections.next_if(|it| it.index as usize == index).map(|it| {
-                if it.is_flow_start == 0 { Correction::Format } else { Correction::FlowStart }
-            });
-            (observation, correction)
-        })
-    }
-
+    /// Adds the `observation` of `record`, which arrived `arrival_millis` after the start of its epoch.
     #[inline(always)]
     fn add_observation(
         &mut self,
         observation: FamilyObservation<F>,
-        correction: Option<Correction>,
+        purpose: Purpose,
+        record: &FlowRecord,
+        arrival_millis: u32,
     ) {
-        if let Some(correction) = correction {
-            self.corrections.push(IndexedCorrection {
-                index: self.observations.len() as u32,
-                is_flow_start: (correction == Correction::FlowStart).into(),
-            });
-        }
-        self.observations.push(observation);
+        let end_millis = i64::from(arrival_millis) - i64::from(record.age_millis);
+        let end_deciseconds = end_millis.div_euclid(MILLIS_PER_DECISECOND);
+        self.observations.push(Observation {
+            end_deciseconds: end_deciseconds.clamp(i16::MIN.into(), i16::MAX.into()) as i16,
+            purpose_index: purpose as u8,
+            class: observation.class | (u8::from(record.predates_exporter) * PREDATES_EXPORTER),
+            ..observation
+        });
+    }
+
+    #[inline(always)]
+    fn add_server(&mut self, source: F::Address) {
+        self.add_established_host(source);
+        self.contacts.push(Unaligned(hash_server(F::get_host(source).into())));
     }
 
     /// The next interval is probably similar, so its vectors get a capacity that saves copying.
@@ -309,7 +268,7 @@ impl<F: AddressFamily> FamilyCounts<F> {
         let next = Self {
             observations: Vec::with_capacity(self.observations.len() * 9 / 8),
             logins: Vec::new(),
-            corrections: Vec::new(),
+            contacts: Vec::with_capacity(self.contacts.len() * 9 / 8),
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
@@ -380,14 +339,14 @@ impl Counts {
     }
 
     #[inline(always)]
-    fn add_established_host(&mut self, source: IpAddr) {
+    fn add_server(&mut self, source: IpAddr) {
         match source {
-            IpAddr::V4(source) => self.ipv4.add_established_host(source.to_bits()),
-            IpAddr::V6(source) => self.ipv6.add_established_host(source.to_bits()),
+            IpAddr::V4(source) => self.ipv4.add_server(source.to_bits()),
+            IpAddr::V6(source) => self.ipv6.add_server(source.to_bits()),
         }
     }
 
-    /// Gives the records of each [`Counter::get_feed_id`] a separate warm-up and export history for each
+    /// Gives the records of each [`Counter::get_feed_id`] a separate warm-up for each
     /// value that `get_variant` returns for that ID.
     pub fn split_feeds(&mut self, get_variant: impl Fn(u64) -> u64) {
         self.feed_runs.iter_mut().for_each(|run| run.split_feed(&get_variant));
@@ -417,7 +376,7 @@ pub struct Counter {
     ipv6: Space<Ipv6>,
     counts: Counts,
     feed_recorder: FeedRecorder,
-    timeouts: ShortTimeouts,
+    arrival_millis: u32,
     call_count: u64,
 }
 
@@ -430,16 +389,14 @@ impl Counter {
             ipv6: Space::new(address_space, unused_space),
             counts: Counts::default(),
             feed_recorder: FeedRecorder::new(address_space, unused_space),
-            timeouts: ShortTimeouts::default(),
+            arrival_millis: 0,
             call_count: 0,
         }
     }
 
     /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
     pub fn set_exporter(&mut self, exporter: impl Into<ExporterId>) {
-        let exporter = exporter.into();
-        self.feed_recorder.set_exporter(exporter);
-        self.timeouts.exporter = Some(exporter);
+        self.feed_recorder.set_exporter(exporter.into());
     }
 
     /// Returns the ID of the current exporter for [`Counts::split_feeds`].
@@ -447,17 +404,9 @@ impl Counter {
         self.feed_recorder.get_feed_id()
     }
 
-    /// States that the following records belong to `epoch`. Without it, an active timeout below
-    /// `epoch_seconds` can raise a flow's rate in some epochs.
-    pub fn set_epoch(&mut self, epoch: Epoch, epoch_seconds: u64) {
-        self.timeouts.set_epoch(epoch, epoch_seconds);
-    }
-
-    /// States when the following records arrived, on a monotonic clock. Call it after
-    /// [`Self::set_exporter`] and [`Self::set_epoch`]. Without it, an exporter that flushes every 7 s
-    /// has higher rates in some epochs.
-    pub fn set_arrival(&mut self, arrival_millis: Option<u64>) {
-        self.timeouts.set_arrival(arrival_millis);
+    /// States that the following records arrived `arrival_millis` after the start of their epoch.
+    pub fn set_arrival(&mut self, arrival_millis: u64) {
+        self.arrival_millis = arrival_millis.try_into().unwrap_or(u32::MAX);
     }
 
     /// Returns counts that start the current exporter's warm-up without a record. `has_interval` is whether
@@ -476,7 +425,7 @@ impl Counter {
     /// Adds `records`, and `omitted`, whose keys all meet [`crate::is_omittable`].
     pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
         let has_omitted = omitted.totals.record_count > 0;
-        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_established_host(source));
+        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_server(source));
         let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
         let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
         *has_records |= has_omitted || !records.is_empty();
@@ -497,18 +446,21 @@ impl Counter {
             records,
             |record| !is_server_data(record),
             |record| match record.dst_addr {
-                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies, &mut self.timeouts),
-                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies, &mut self.timeouts),
+                IpAddr::V4(_) => self.ipv4.add_record(record, ipv4, anomalies, self.arrival_millis),
+                IpAddr::V6(_) => self.ipv6.add_record(record, ipv6, anomalies, self.arrival_millis),
             },
         );
+        for record in &omitted.outbound_records {
+            self.ipv4.add_contact(record, ipv4);
+            self.ipv6.add_contact(record, ipv6);
+        }
         if has_omitted || !records.is_empty() {
             let has_interval = records.last().map_or(omitted.totals.has_intervals(), |record| {
                 record.sampling_interval.is_some()
             });
             let counts = [ipv4.observations.len(), ipv6.observations.len()];
             let added_counts = [0, 1].map(|family| (counts[family] - old_counts[family]) as u32);
-            let end_times = EndTimes::from_records(records);
-            self.feed_recorder.add_run(feed_runs, has_interval, added_counts, end_times);
+            self.feed_recorder.add_run(feed_runs, has_interval, added_counts);
         }
         // Servers send most records, so a sample shows that their connections succeed.
         let is_sampled = |record: &FlowRecord| {
@@ -517,7 +469,7 @@ impl Counter {
         };
         visit_matching_records(records, is_sampled, |record| {
             if is_established(record) & is_server_data(record) {
-                self.counts.add_established_host(record.src_addr);
+                self.counts.add_server(record.src_addr);
             }
         });
     }
@@ -576,6 +528,19 @@ impl<F: AddressFamily> Space<F> {
         }
     }
 
+    /// Adds the contact of `record`, if it is a request or data that leaves the member.
+    fn add_contact(&self, record: &FlowRecord, counts: &mut FamilyCounts<F>) {
+        if let Some(source) = F::from_ip_address(record.src_addr)
+            && let Some(destination) = F::from_ip_address(record.dst_addr)
+            && self.all.contains_value(source)
+            && !self.all.contains_value(destination)
+            && is_voluntary(record)
+        {
+            let (host, prefix) = (F::get_host(destination), F::get_destination_prefix(source));
+            counts.contacts.push(Unaligned(hash_peer(host.into(), prefix)));
+        }
+    }
+
     /// Returns the [`IS_UNUSED`] bit of `destination`, if that is the member's.
     #[inline(always)]
     fn find_syn_space(&self, destination: F::Address) -> Option<u8> {
@@ -595,7 +560,7 @@ impl<F: AddressFamily> Space<F> {
         record: &FlowRecord,
         counts: &mut FamilyCounts<F>,
         anomalies: &mut Anomalies,
-        timeouts: &mut ShortTimeouts,
+        arrival_millis: u32,
     ) {
         let (Some(source), Some(destination)) =
             (F::from_ip_address(record.src_addr), F::from_ip_address(record.dst_addr))
@@ -611,18 +576,16 @@ impl<F: AddressFamily> Space<F> {
             }
             let class = Vector::Syn as u8 | IS_PROBE | space;
             let observation = create_observation::<F>(record, (source, destination), class);
-            let observation = defer_excess::<F>(observation, record, timeouts);
-            return counts.add_observation(observation, record.correction);
+            return counts.add_observation(observation, Purpose::Control, record, arrival_millis);
         }
         if !self.all.contains_value(destination) {
+            self.add_contact(record, counts);
             return self.add_outbound_record(record, anomalies);
         }
         anomalies.missing_flags_count +=
             u64::from(record.protocol == Some(TCP) && record.get_tcp_flags().is_none());
 
         let is_established = is_established(record) && !record.is_later_fragment;
-        let vector = if is_established { None } else { get_vector(record) };
-        let mut class = vector.map_or(VECTOR_INDEX_MASK, |vector| vector as u8);
         if is_established {
             counts.add_established_host(source);
         }
@@ -642,17 +605,8 @@ impl<F: AddressFamily> Space<F> {
                 return;
             }
         }
-        if vector.is_none() {
-            class =
-                get_baseline_vector(record).map_or(class, |vector| NEEDS_BASELINE | vector as u8);
-        }
-        if class & VECTOR_INDEX_MASK == Vector::Udp as u8 {
-            let flags = (u8::from(may_be_amplified(record)) * MAY_BE_ANSWER)
-                | (u8::from(has_udp_server_port(record)) * HAS_SERVER_PORT);
-            if flags != 0 {
-                class = class & !VECTOR_INDEX_MASK | FLAGGED_UDP_INDEX | flags;
-            }
-        }
+        let flood_class = classify_record(record);
+        let mut class = flood_class.map_or(VECTOR_INDEX_MASK, |(vector, _)| vector as u8);
         if self.unused.contains_value(destination) {
             class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
         } else if !is_established && is_used_space_probe(record) {
@@ -661,10 +615,8 @@ impl<F: AddressFamily> Space<F> {
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
             let mut observation = create_observation::<F>(record, (source, destination), class);
             observation.sampling_interval *= stride;
-            // Release 0.2.0 counted these as `Vector::Fragment`.
-            let is_icmp_fragment = record.is_later_fragment && record.is_icmp();
-            let correction = record.correction.or(is_icmp_fragment.then_some(Correction::Format));
-            counts.add_observation(defer_excess::<F>(observation, record, timeouts), correction);
+            let purpose = flood_class.map_or(Purpose::Connection, |(_, purpose)| purpose);
+            counts.add_observation(observation, purpose, record, arrival_millis);
         }
     }
 }

@@ -1,296 +1,320 @@
-//! The traffic of each vector to each destination prefix in one epoch.
+//! The traffic of each vector to each destination, its baseline, and its surges.
 
 use foldhash::{HashMap, HashSet};
-use indexmap::IndexMap;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_sketch::{Flag, Vector};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Flag, Prefix, Vector};
 
+use super::buckets::{Buckets, Volume};
+use super::row::FloodRow;
 use crate::address::AddressFamily;
-use crate::count::counter::FamilyObservation;
-use crate::flood::long_flows::EpochShare;
-use crate::scan::row::Row;
-use crate::scan::sorting::prefetch_line;
+use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
 
-const PORT_BITMAP_BITS: usize = 2048;
+/// The excess over the baseline, in thresholds, from which a prefix's senders are examined.
+const MIN_PREFIX_SURGE: f32 = 1.0 / 12.0;
+/// The most by which a baseline rises in one time constant, in thresholds, while a flood has
+/// reported sources. A lasting change of legitimate traffic must become ordinary in the end.
+pub const MAX_ATTRIBUTED_RISE: f32 = 1.0 / 64.0;
+/// The same while a flood has none.
+pub const MAX_UNATTRIBUTED_RISE: f32 = 1.0 / 4.0;
+/// The most SYNs or pings to a prefix, in thresholds, that a warm-up takes to be ordinary.
+const MAX_INITIAL_CONTROL_TRAFFIC: f32 = 5.0;
+/// A baseline below this part of the threshold is not worth keeping.
+const MIN_BASELINE: f32 = 0.01;
+/// The noise on a threshold is cut off at this many standard deviations, and at this factor.
+const MAX_NOISE_DEVIATIONS: f64 = 4.0;
+const MIN_NOISE_FACTOR: f32 = 0.25;
+/// The memory of one key with epochs of 10 s.
+const KEY_BYTES: usize = 384;
 
-/// The leading bits of a /24 or /48, and a vector.
-pub type DestinationKey = (u64, Vector);
+/// The leading bits of a /24 or /48, or of a *region*: a /16 or /32.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Destination {
+    Prefix(u64),
+    Region(u64),
+}
 
-/// Estimated packets of three classes, each with a baseline of its own: to used space, to used space
-/// with [`crate::count::counter::Observation::needs_baseline`], and to unused space.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Packets(pub [f64; 3]);
+impl Destination {
+    pub fn to_network<F: AddressFamily>(self) -> IpNet {
+        let (index, shift) = match self {
+            Self::Prefix(index) => (index, 0),
+            Self::Region(index) => (index << F::REGION_BITS, F::REGION_BITS as u8),
+        };
+        let first = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
+        IpNet::new_assert(first.addr(), first.prefix_len() - shift)
+    }
+}
 
-impl Packets {
-    pub fn sum_all(self) -> f64 {
-        self.0.iter().sum()
+/// A destination and a vector. Small DNS answers have no vector, so that they are counted apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TrafficKey(u64);
+
+impl TrafficKey {
+    #[inline(always)]
+    pub fn new(destination: Destination, vector: Option<Vector>) -> Self {
+        let bits = match destination {
+            Destination::Prefix(index) => index << 1,
+            Destination::Region(index) => index << 1 | 1,
+        };
+        Self(bits << u8::BITS | vector.map_or(u8::MAX.into(), |it| it.get_index() as u64))
     }
 
-    pub fn sum_used(self) -> f64 {
-        self.0[0] + self.0[1]
+    pub fn get_destination(self) -> Destination {
+        let bits = self.0 >> u8::BITS;
+        if bits & 1 == 0 { Destination::Prefix(bits >> 1) } else { Destination::Region(bits >> 1) }
     }
 
-    /// Returns the packets that count without baselines too.
-    pub fn sum_plain(self) -> f64 {
-        self.0[0] + self.0[2]
+    pub fn get_vector(self) -> Option<Vector> {
+        Vector::ALL.get(usize::from(self.0 as u8)).copied()
     }
 
-    pub fn scale_by(self, factor: f64) -> Self {
-        Self(self.0.map(|packets| packets * factor))
+    /// Returns the key of the same vector for the region of the destination.
+    #[inline(always)]
+    pub fn to_region<F: AddressFamily>(self) -> Self {
+        match self.get_destination() {
+            Destination::Prefix(index) => {
+                Self::new(Destination::Region(index >> F::REGION_BITS), self.get_vector())
+            }
+            Destination::Region(_) => self,
+        }
     }
+}
 
-    pub fn add_packets(self, other: Self) -> Self {
-        Self(std::array::from_fn(|class| self.0[class] + other.0[class]))
+/// Traffic that exceeds its baseline in one of the epochs to which the open epoch has added.
+#[derive(Clone, Copy)]
+pub struct Surge {
+    pub excess: Volume,
+    /// The destination's flood threshold, times `noise_factor`.
+    pub threshold: Volume,
+    pub noise_factor: f32,
+    /// The address of a prefix that gets much more of the traffic than all others together.
+    pub main_address: Option<u128>,
+    /// The packets of the traffic in a warm-up, if they reach the threshold by themselves.
+    pub initial_packets: Option<f32>,
+    /// Whether the traffic in a warm-up is taken to be ordinary.
+    pub trusts_warm_up: bool,
+}
+
+/// The surges of one epoch.
+#[derive(Default)]
+pub struct Surges {
+    pub by_key: HashMap<TrafficKey, Surge>,
+    prefixes: HashSet<u64>,
+    regions: HashSet<u64>,
+}
+
+impl Surges {
+    /// Returns whether any vector surges at the destination of `row`. The sender is then judged by
+    /// all its traffic there.
+    #[inline]
+    pub fn covers_row<F: AddressFamily>(&self, row: &FloodRow<F>) -> bool {
+        let prefix = row.get_destination_prefix();
+        self.prefixes.contains(&prefix) || self.regions.contains(&(prefix >> F::REGION_BITS))
     }
+}
 
-    /// Removes `packets` from the classes, in proportion to their sizes.
-    pub fn remove_packets(self, packets: f64) -> Self {
-        self.scale_by((1.0 - packets / self.sum_all().max(1.0)).max(0.0))
-    }
+#[derive(Default)]
+struct Traffic {
+    buckets: Buckets,
+    /// The moving average of the complete buckets.
+    baseline: Volume,
+    /// The state of a Boyer-Moore majority vote on the open epoch's packets: an address and its lead.
+    majority: (u128, f32),
+    warm_up: Option<Box<WarmUp>>,
+    /// A limit on the baseline's rise, and the epochs until the flood's last bucket is complete.
+    rise_limit: Option<(f32, u32)>,
+}
 
-    pub fn select_maximum(self, other: Self) -> Self {
-        Self(std::array::from_fn(|class| self.0[class].max(other.0[class])))
-    }
+/// The traffic that was flowing when its exporter was first heard. It joins the baseline at once.
+#[derive(Default)]
+struct WarmUp {
+    buckets: Buckets,
+    /// What has been added to the baseline, or `None` once the traffic has proved to be a flood.
+    added: Option<Volume>,
+}
 
-    pub fn subtract_baseline(self, baseline: Self) -> Self {
-        Self(std::array::from_fn(|class| self.0[class] - baseline.0[class]))
+impl Traffic {
+    /// Returns what the open epoch's part of the warm-up adds to the baseline.
+    fn compute_initial_rise(&self, key: TrafficKey, threshold: Volume) -> Volume {
+        let Some(WarmUp { buckets, added: Some(added) }) = self.warm_up.as_deref() else {
+            return Volume::ZERO;
+        };
+        let mut peak = buckets.find_peak();
+        if let (Destination::Prefix(_), Some(Vector::Syn | Vector::Icmp)) =
+            (key.get_destination(), key.get_vector())
+        {
+            peak = peak.combine_with(threshold * MAX_INITIAL_CONTROL_TRAFFIC, f32::min);
+        }
+        (peak - *added).combine_with(Volume::ZERO, f32::max)
     }
 }
 
 #[derive(Default)]
 pub struct Destinations {
-    totals: IndexMap<DestinationKey, Total, foldhash::fast::RandomState>,
-    /// By [`Self::find_hint`], the index in `totals` of a key with that hash, or any other value.
-    /// It spares most records the map's lookup, and allows a prefetch.
-    index_hints: Vec<u32>,
-    /// The estimated packets of the initial records that arrived in the epoch.
-    initial_packets: HashMap<DestinationKey, f64>,
-    /// The totals that were dropped at the memory limit.
+    traffic: HashMap<TrafficKey, Traffic>,
+    /// The epochs until no bucket lacks lost records. Such buckets lower no baseline.
+    incomplete_epoch_count: u32,
+    /// The keys that were evicted in the open epoch.
     pub dropped_count: usize,
 }
 
-#[derive(Default)]
-pub struct Total {
-    /// By the classes of [`Packets`].
-    estimated_packets: [u64; 3],
-    /// Sampled packets, times [`crate::scan::row::COUNT_SCALE`].
-    pub count: u64,
-    /// Whether some of the records are probes of unused space too.
-    pub has_probes: bool,
-    /// Only for [`Vector::Udp`] without baselines. It depends on ordinary traffic, which a prober
-    /// could measure by diluting it.
-    port_spread: Option<Box<PortSpread>>,
-}
-
-impl Total {
-    pub fn get_packets(&self) -> Packets {
-        Packets(self.estimated_packets.map(|packets| packets as f64))
-    }
-
-    pub fn has_repeated_ports(&self) -> bool {
-        self.port_spread.as_ref().is_some_and(|spread| !spread.is_random())
-    }
-}
-
-/// The destination ports and addresses of UDP records, as bitmaps for linear counting.
-#[derive(Default)]
-struct PortSpread {
-    record_count: u64,
-    ports: [u64; PORT_BITMAP_BITS / 64],
-    addresses: [u64; 4],
-}
-
-impl PortSpread {
-    fn add_record(&mut self, port: u16, folded_address: u8) {
-        // Two rounds, because one multiplication maps runs of ports more evenly than at random.
-        let hash = u32::from(port).wrapping_mul(0x9e37_79b1);
-        let hash = (hash ^ hash >> 15).wrapping_mul(0x85eb_ca6b);
-        let port_bit = (hash >> (32 - PORT_BITMAP_BITS.ilog2())) as usize;
-        self.record_count += 1;
-        self.ports[port_bit / 64] |= 1 << (port_bit % 64);
-        self.addresses[usize::from(folded_address) / 64] |= 1 << (folded_address % 64);
-    }
-
-    /// Returns whether nearly every record has a port of its own, and each address has several.
-    /// Media streams repeat their ports, or have about one port for each address.
-    fn is_random(&self) -> bool {
-        let count_ones = |words: &[u64]| words.iter().map(|word| word.count_ones()).sum::<u32>();
-        let bit_count = PORT_BITMAP_BITS as f64;
-        let port_count = -bit_count * (1.0 - f64::from(count_ones(&self.ports)) / bit_count).ln();
-        port_count >= 0.75 * bit_count.min(self.record_count as f64)
-            && port_count >= 2.0 * f64::from(count_ones(&self.addresses))
-    }
-}
-
 impl Destinations {
+    /// Adds `row` to the totals of `key`.
     #[inline(always)]
-    fn find_hint(&self, (prefix, vector): DestinationKey) -> usize {
-        let hash = (prefix ^ (vector as u64) << 48).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        ((u128::from(hash) * self.index_hints.len() as u128) >> 64) as usize
-    }
-
-    /// Returns the entry that `key` probably has.
-    #[inline(always)]
-    fn guess_entry(&self, key: DestinationKey) -> Option<(usize, &DestinationKey)> {
-        let index = *self.index_hints.get(self.find_hint(key))? as usize;
-        Some((index, self.totals.get_index(index)?.0))
-    }
-
-    /// Loads the totals of `observations` into the cache. Each pass overlaps its misses.
-    #[inline(always)]
-    pub fn prefetch_totals<F: AddressFamily>(&self, observations: &[FamilyObservation<F>]) {
-        let get_prefix = |it: &FamilyObservation<F>| F::get_destination_prefix(it.destination);
-        // Observations that start and end at one destination are probably a flood.
-        if observations.first().map(get_prefix) == observations.last().map(get_prefix) {
-            return;
+    pub fn add_row<F: AddressFamily>(&mut self, key: TrafficKey, row: &FloodRow<F>, rules: &Rules) {
+        if self.traffic.len() * KEY_BYTES >= rules.get_budget_bytes(Structure::Destinations)
+            && !self.traffic.contains_key(&key)
+        {
+            self.evict_lighter_half();
         }
-        let keys = observations.iter().filter_map(|it| Some((get_prefix(it), it.get_vector()?)));
-        for key in keys.clone() {
-            prefetch_line(self.index_hints.as_ptr().wrapping_add(self.find_hint(key)));
+        let traffic = self.traffic.entry(key).or_default();
+        traffic.buckets.add_volume(row.get_volume(), row.get_span(), true);
+        let (address, packets) = ({ row.destination }.into(), row.estimated_packets);
+        let (leader, lead) = &mut traffic.majority;
+        *lead += if *leader == address { packets } else { -packets };
+        *leader = if *lead < 0.0 { address } else { *leader };
+        *lead = lead.abs();
+        if row.is_initial() {
+            let create_warm_up =
+                || WarmUp { added: Some(Volume::ZERO), ..WarmUp::default() }.into();
+            let warm_up = traffic.warm_up.get_or_insert_with(create_warm_up);
+            warm_up.buckets.add_volume(row.get_volume(), row.get_span(), true);
         }
-        for (_, key) in keys.filter_map(|key| self.guess_entry(key)) {
-            // An entry spans two cache lines.
-            prefetch_line(key);
-            prefetch_line(std::ptr::from_ref(key).wrapping_byte_add(63));
-        }
-    }
-
-    #[inline(never)]
-    fn find_or_insert_key(&mut self, key: DestinationKey) -> usize {
-        let entry = self.totals.entry(key);
-        let index = entry.index();
-        entry.or_default();
-        if self.index_hints.len() < 2 * self.totals.len() {
-            self.index_hints = vec![0; (2 * self.totals.len()).next_power_of_two()];
-        }
-        let hint = self.find_hint(key);
-        self.index_hints[hint] = index as u32;
-        index
-    }
-
-    /// Returns the most totals that fit the memory limit.
-    pub fn get_max_count(rules: &Rules) -> usize {
-        let spread_bytes = if rules.has_baselines() { 0 } else { size_of::<PortSpread>() };
-        rules.get_budget_bytes(Structure::Destinations)
-            / (2 * size_of::<(DestinationKey, Total)>() + spread_bytes)
-    }
-
-    /// Adds the `share` of `observation`. Above `max_count` totals, drops the lighter half.
-    #[inline(always)]
-    pub fn add_share<F: AddressFamily>(
-        &mut self,
-        observation: &FamilyObservation<F>,
-        share: &EpochShare<F>,
-        max_count: usize,
-        rules: &Rules,
-    ) {
-        let &EpochShare { vector, ref row, estimated_packets, .. } = share;
-        let key = (row.get_destination_prefix(), vector);
-        let guess = self.guess_entry(key).filter(|guess| *guess.1 == key).map(|guess| guess.0);
-        let index = guess.unwrap_or_else(|| self.find_or_insert_key(key));
-        let total = &mut self.totals[index];
-        let class = if observation.has_unused_destination() {
-            2
-        } else {
-            usize::from(observation.needs_baseline())
-        };
-        total.estimated_packets[class] =
-            total.estimated_packets[class].saturating_add(estimated_packets);
-        total.has_probes |= observation.is_unused_space_probe();
-        if vector == Vector::Udp && !rules.has_baselines() {
-            let port_spread = total.port_spread.get_or_insert_default();
-            port_spread.add_record(row.port, F::fold_address(row.destination));
-        }
-        total.count += u64::from(row.count);
-        if self.totals.len() > max_count {
-            self.drop_lighter_half();
-        }
-    }
-
-    /// Adds the totals of `other`, without their ports.
-    pub fn merge_totals(&mut self, other: &Self, rules: &Rules) {
-        self.dropped_count += other.dropped_count;
-        for (key, added) in other.list_totals() {
-            let total = self.totals.entry(key).or_default();
-            total.estimated_packets = std::array::from_fn(|class| {
-                total.estimated_packets[class].saturating_add(added.estimated_packets[class])
-            });
-            total.count += added.count;
-        }
-        if self.totals.len() > Self::get_max_count(rules) {
-            self.drop_lighter_half();
-        }
-    }
-
-    /// Marks `share`, which has been added, as that of an initial record.
-    pub fn add_initial_share<F: AddressFamily>(&mut self, share: &EpochShare<F>) {
-        let key = (share.row.get_destination_prefix(), share.vector);
-        if let Some(packets) = self.initial_packets.get_mut(&key) {
-            *packets += share.estimated_packets as f64;
-        } else if self.totals.contains_key(&key) {
-            self.initial_packets.insert(key, share.estimated_packets as f64);
-        }
-    }
-
-    pub fn get_initial_packets(&self, key: DestinationKey) -> f64 {
-        self.initial_packets.get(&key).copied().unwrap_or_default()
-    }
-
-    pub fn contains_key(&self, key: DestinationKey) -> bool {
-        self.totals.contains_key(&key)
     }
 
     #[cold]
-    fn drop_lighter_half(&mut self) {
-        let mut ranks: Vec<_> = self
-            .totals
-            .iter()
-            .map(|(key, total)| (total.get_packets().sum_all() as u64, *key))
-            .collect();
-        let dropped_count = ranks.len() / 2;
-        let median = *ranks.select_nth_unstable(dropped_count).1;
-        self.totals.retain(|key, total| (total.get_packets().sum_all() as u64, *key) >= median);
-        self.initial_packets.retain(|key, _| self.totals.contains_key(key));
-        self.dropped_count += dropped_count;
+    fn evict_lighter_half(&mut self) {
+        let get_packets = |it: &Traffic| it.baseline.packets.max(it.buckets.find_peak().packets);
+        self.dropped_count += super::evict_lighter_half(&mut self.traffic, get_packets);
     }
 
-    pub fn list_totals(&self) -> impl Iterator<Item = (DestinationKey, &Total)> {
-        self.totals.iter().map(|(&key, total)| (key, total))
+    pub fn get_buckets(&self, key: TrafficKey) -> Option<&Buckets> {
+        self.traffic.get(&key).map(|traffic| &traffic.buckets)
     }
 
-    pub fn list_packets(&self) -> impl Iterator<Item = (DestinationKey, Packets)> {
-        self.list_totals().map(|(key, total)| (key, total.get_packets()))
+    pub fn record_loss(&mut self, rules: &Rules) {
+        self.incomplete_epoch_count = rules.bucket_count + 1;
     }
 
-    pub fn get_packets(&self, key: DestinationKey) -> Packets {
-        self.totals.get(&key).map(Total::get_packets).unwrap_or_default()
-    }
-}
-
-/// The leading bits of some destination prefixes, by vector.
-#[derive(Clone, Default)]
-pub struct DestinationSet([HashSet<u64>; Vector::ALL.len()]);
-
-impl DestinationSet {
-    pub fn insert_keys(&mut self, keys: impl Iterator<Item = DestinationKey>) {
-        keys.for_each(|(prefix, vector)| _ = self.0[vector.get_index()].insert(prefix));
+    /// States that `epoch_count` epochs without records precede the open one.
+    pub fn skip_epochs(&mut self, epoch_count: u32, rules: &Rules) {
+        let epoch_count = epoch_count.min(rules.bucket_count) as usize;
+        self.traffic.values_mut().for_each(|traffic| {
+            traffic.buckets.skip_epochs(epoch_count);
+            traffic.warm_up.iter_mut().for_each(|it| it.buckets.skip_epochs(epoch_count));
+        });
     }
 
-    pub fn has_vector(&self, vector: Vector) -> bool {
-        !self.0[vector.get_index()].is_empty()
+    pub fn find_surges<F: AddressFamily>(
+        &self,
+        epoch: Epoch,
+        noise_key: &NoiseKey,
+        rules: &Rules,
+    ) -> Surges {
+        let mut surges = Surges::default();
+        let lowest_threshold = rules.get_lowest_flood_threshold() * MIN_NOISE_FACTOR;
+        for (&key, traffic) in &self.traffic {
+            let peak = traffic.buckets.find_peak();
+            let warm_up = traffic.warm_up.as_deref();
+            let initial_packets = warm_up.map_or(0.0, |it| it.buckets.find_peak().packets);
+            let upper_bound = if initial_packets > 0.0 { peak } else { peak - traffic.baseline };
+            if upper_bound.get_fraction_of(lowest_threshold) < MIN_PREFIX_SURGE {
+                continue;
+            }
+            let destination = key.get_destination();
+            let nominal = rules.get_flood_threshold::<F>(destination);
+            let deviations = noise_key.draw_normal(epoch, key.0);
+            let noise = deviations.clamp(-MAX_NOISE_DEVIATIONS, MAX_NOISE_DEVIATIONS)
+                * rules.flood_noise_packets;
+            let noise_factor = (1.0 + noise as f32 / nominal.packets).max(MIN_NOISE_FACTOR);
+            let threshold = nominal * noise_factor;
+            let excess = peak - traffic.baseline - traffic.compute_initial_rise(key, nominal);
+            let is_prefix_vector = key.get_vector().is_some() && key != key.to_region::<F>();
+            let min_fraction =
+                if is_prefix_vector && rules.has_baselines() { MIN_PREFIX_SURGE } else { 1.0 };
+            let initial_packets =
+                Some(initial_packets).filter(|&it| is_prefix_vector && it >= threshold.packets);
+            if excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
+                continue;
+            }
+            let (leader, lead) = traffic.majority;
+            let surge = Surge {
+                excess,
+                threshold,
+                noise_factor,
+                main_address: (lead >= excess.packets / 2.0).then_some(leader),
+                initial_packets,
+                trusts_warm_up: initial_packets.is_none()
+                    && warm_up.is_none_or(|warm_up| warm_up.added.is_some()),
+            };
+            surges.by_key.insert(key, surge);
+            match destination {
+                Destination::Prefix(index) => surges.prefixes.insert(index),
+                Destination::Region(index) => surges.regions.insert(index),
+            };
+        }
+        surges
     }
 
-    #[inline]
-    pub fn contains_row<F: AddressFamily>(&self, vector: Vector, row: &Row<F>) -> bool {
-        self.0[vector.get_index()].contains(&row.get_destination_prefix())
+    /// Keeps the open epoch's flood of `key` from raising its baseline by more than `max_rise`.
+    pub fn limit_rise(&mut self, key: TrafficKey, max_rise: f32, rules: &Rules) {
+        if let Some(traffic) = self.traffic.get_mut(&key) {
+            let max_rise = traffic.rise_limit.map_or(max_rise, |limit| limit.0.min(max_rise));
+            traffic.rise_limit = Some((max_rise, rules.bucket_count + 1));
+        }
     }
-}
 
-impl FromIterator<DestinationKey> for DestinationSet {
-    fn from_iter<I: IntoIterator<Item = DestinationKey>>(keys: I) -> Self {
-        let mut set = Self::default();
-        set.insert_keys(keys.into_iter());
-        set
+    /// Removes the warm-up's traffic from the baseline of `key`, because it is a flood.
+    pub fn reject_warm_up(&mut self, key: TrafficKey) {
+        if let Some(Traffic { baseline, warm_up: Some(warm_up), .. }) = self.traffic.get_mut(&key) {
+            *baseline = *baseline - warm_up.added.take().unwrap_or_default();
+        }
+    }
+
+    /// Opens the next epoch, and adds the buckets that no record can change any more to the baselines.
+    pub fn open_epoch<F: AddressFamily>(&mut self, rules: &Rules) {
+        let bucket_bytes = rules.get_budget_bytes(Structure::Destinations) / 2;
+        let max_bucket_count = bucket_bytes / size_of::<Volume>() / self.traffic.len().max(1);
+        let bucket_count = max_bucket_count.min(rules.bucket_count as usize);
+        let weight = if rules.has_baselines() { 1.0 / rules.baseline_epochs as f32 } else { 0.0 };
+        let is_incomplete = self.incomplete_epoch_count > 0;
+        self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
+        self.traffic.retain(|&key, traffic| {
+            let threshold = rules.get_flood_threshold::<F>(key.get_destination());
+            let initial_rise = traffic.compute_initial_rise(key, threshold);
+            traffic.baseline += initial_rise;
+            // The buckets from before a warm-up lack its exporter's traffic.
+            let can_fall = !is_incomplete && traffic.warm_up.is_none();
+            let max_rise = threshold * traffic.rise_limit.map_or(f32::INFINITY, |limit| limit.0);
+            for bucket in traffic.buckets.open_epoch(bucket_count) {
+                let min_change = if can_fall { f32::NEG_INFINITY } else { 0.0 };
+                let limit_change = |change: f32, max_rise| change.min(max_rise).max(min_change);
+                let change = (bucket - traffic.baseline).combine_with(max_rise, limit_change);
+                traffic.baseline += change * weight;
+            }
+            traffic.warm_up.take_if(|warm_up| {
+                warm_up.added = warm_up.added.map(|added| added + initial_rise);
+                warm_up.buckets.open_epoch(bucket_count).for_each(drop);
+                warm_up.buckets.is_empty()
+            });
+            traffic.rise_limit =
+                traffic.rise_limit.and_then(|(rise, count)| Some((rise, count.checked_sub(1)?)));
+            !traffic.buckets.is_empty()
+                || traffic.baseline.get_fraction_of(threshold) >= MIN_BASELINE
+        });
+    }
+
+    pub fn save_baselines(&self, rules: &Rules) -> Vec<(TrafficKey, Volume)> {
+        let threshold = rules.get_lowest_flood_threshold();
+        let baselines = self.traffic.iter().map(|(&key, traffic)| (key, traffic.baseline));
+        baselines.filter(|(_, it)| it.get_fraction_of(threshold) >= MIN_BASELINE).collect()
+    }
+
+    pub fn restore_baselines(&mut self, baselines: Vec<(TrafficKey, Volume)>) {
+        for (key, baseline) in baselines {
+            self.traffic.entry(key).or_default().baseline = baseline;
+        }
     }
 }

@@ -1,19 +1,46 @@
 //! The rules that find floods and their sources.
+//!
+//! Each record gets a vector and a purpose ([`classify`]) and becomes a [`row`]. Its packets are added to
+//! the epochs in which they flowed ([`buckets`]), for each destination ([`destinations`]). At the close
+//! of an epoch, the [`tracker`] examines the destinations that exceed their baseline in four steps:
+//!
+//! 1. [`senders`] finds the hosts that spoofing cannot explain ([`noise`]), and compares each with its
+//!    [`usual_rates`].
+//! 2. [`shapes`] judges the traffic of each sender to each target.
+//! 3. [`attribution`] decides which groups of suspects are a flood.
+//! 4. [`votes`] and [`alerts`] report them, and repeat that for the flood window.
 
-pub mod address_shares;
-pub mod baselines;
-pub mod bursts;
-pub mod bystanders;
+pub mod alerts;
+mod attribution;
+pub mod buckets;
+pub mod classify;
+pub mod contacts;
 pub mod destinations;
+mod detector;
 pub mod feeds;
-pub mod flood_rule;
-pub mod flush_periods;
-pub mod flushes;
-pub mod fragments;
-pub mod long_flows;
-pub mod peers;
-pub mod rotation;
-pub mod senders;
-pub mod short_timeouts;
-pub mod spoofed_hosts;
-pub mod surges;
+mod noise;
+mod partition;
+mod plain;
+pub mod row;
+mod senders;
+mod shapes;
+mod table;
+mod tracker;
+mod usual_rates;
+mod votes;
+
+pub use detector::{FloodDetector, SavedFloods};
+
+/// Removes the half of `map` with the lowest weights, and returns the number of removed entries.
+fn evict_lighter_half<K: Copy + Ord, V>(
+    map: &mut foldhash::HashMap<K, V>,
+    get_weight: impl Fn(&V) -> f32,
+) -> usize {
+    // The bits of non-negative floats have the order of their values.
+    let get_rank = |key: &K, value: &V| (get_weight(value).max(0.0).to_bits(), *key);
+    let mut ranks = Vec::from_iter(map.iter().map(|(key, value)| get_rank(key, value)));
+    let Some(last_index) = ranks.len().checked_sub(1) else { return 0 };
+    let median = *ranks.select_nth_unstable(last_index / 2).1;
+    map.retain(|key, value| get_rank(key, value) > median);
+    ranks.len() - map.len()
+}

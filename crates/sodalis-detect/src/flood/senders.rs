@@ -1,158 +1,149 @@
-//! Telling the sources of a flood from the other heavy senders to its destination.
+//! Judging each sender by all its traffic to the surging destinations.
+
+use std::ops::Range;
 
 use sodalis_sketch::Vector;
 
+use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
+use super::noise::{RaisedFloors, visit_sources};
+use super::partition::{EpochContext, Partition};
+use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
-use crate::count::classify::MAX_PACKETS_PER_RANDOM_PORT;
-use crate::scan::row::{COUNT_SCALE, Row, sum_counts};
 
-/// The rows of a source from which its UDP ports are judged. Few of as many random ports collide.
-const MAX_INSPECTED_ROW_COUNT: usize = 1024;
-/// A UDP sender with at most this many destination ports is a [`Sender::Flow`].
-pub const MAX_FLOW_PORT_COUNT: usize = 4;
-/// The tunnels or transfers of one source go to at most this many destination prefixes.
-const MAX_FLOW_PREFIX_COUNT: usize = 4;
+/// A sender's connections carry data if one in this many of its samples shows that.
+const MAX_SAMPLES_PER_DATA_SAMPLE: f32 = 32.0;
+/// The most later fragments for each first one. The longest datagram has 44.
+const MAX_FRAGMENTS_PER_DATAGRAM: f32 = 128.0;
 
-/// Returns whether tunnels, transfers or media streams have records of `vector`.
-pub fn carries_streams(vector: Vector) -> bool {
-    matches!(vector, Vector::Udp | Vector::AckRst | Vector::Gre)
+/// A host that spoofing cannot explain, or the other hosts of a source if they stand out together.
+pub struct Sender {
+    /// Its indices in [`Senders::rows`].
+    pub rows: Range<usize>,
+    pub is_host: bool,
+    /// Its rate divided by its usual rate, which is infinite for an unknown sender and 0 for an
+    /// allowlisted one.
+    pub growth: f32,
+    /// Whether some of its traffic belongs to a warm-up, so that its usual rate may lack that.
+    pub is_initial: bool,
+    pub carries_data: bool,
+    /// Whether it sends TCP packets of several kinds, as connections do.
+    pub has_mixed_flags: bool,
 }
 
-/// Returns whether the source addresses of a flood of `vector` can be forged, unlike reflectors'.
-pub fn can_be_spoofed(vector: Vector) -> bool {
-    !vector.is_reflection() || vector == Vector::Fragment
+/// The senders of one partition, in ascending order of source.
+#[derive(Default)]
+pub struct Senders<F: AddressFamily> {
+    pub senders: Vec<Sender>,
+    /// Those of one sender are sorted by vector and destination.
+    pub rows: Vec<FloodRow<F>>,
+    /// For each of `rows`, whether it is part of a flood.
+    pub is_attributed: Vec<bool>,
+    pub raised_floors: RaisedFloors,
 }
 
-/// Returns whether `rows` go to more than [`MAX_FLOW_PREFIX_COUNT`] destination prefixes.
-pub fn is_spread<F: AddressFamily>(rows: &[Row<F>]) -> bool {
-    let (mut prefixes, mut count) = ([0; MAX_FLOW_PREFIX_COUNT + 1], 0);
-    rows.iter().map(Row::get_destination_prefix).any(|prefix| {
-        prefixes[count] = prefix;
-        count += usize::from(!prefixes[..count].contains(&prefix));
-        count > MAX_FLOW_PREFIX_COUNT
-    })
-}
-
-/// What a source that reached the flood rule's thresholds appears to be.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Sender {
-    Flooder,
-    /// It is one flow, or like one: part of a flood only if several converge.
-    Flow,
-    /// An ordinary peer, or a media relay. This fraction of its packets is above its mean count.
-    Ordinary(f64),
-    /// The same for a peer that is back at its former rate, or was rerouted.
-    Resumed(f64),
-}
-
-impl Sender {
-    /// Judges a new sender by its `rows` to the surging destinations.
-    /// `is_folded` says that the rows may stand for more targets than they name.
-    pub fn from_rows<F: AddressFamily>(
-        rows: &[Row<F>],
-        vector: Vector,
-        is_folded: bool,
-        is_warming_up: bool,
+impl<F: AddressFamily> Senders<F> {
+    /// Finds the senders among the `rows` of `partition`, which are sorted by host.
+    pub fn from_rows(
+        rows: &[FloodRow<F>],
+        partition: &Partition<F>,
+        context: &EpochContext<F>,
     ) -> Self {
-        match vector {
-            Vector::Udp => Self::from_udp_rows(rows, is_folded, is_warming_up),
-            _ if carries_streams(vector) => Self::Flow,
-            _ => Self::Flooder,
-        }
+        let EpochContext { epoch, rules, .. } = *context;
+        let (mut senders, mut light_rows) = (Self::default(), Vec::new());
+        let count_dropped = |block| partition.count_dropped_records(block);
+        visit_sources(rows, count_dropped, |rows, floors| {
+            senders.raised_floors.add_source(floors, rules.get_direct_min_samples());
+            light_rows.clear();
+            for rows in split_by_prefix(rows, 0) {
+                let (host, samples) = (rows[0].get_host(), sum_samples(rows));
+                // A few control packets are no flood, but they may add up within their source.
+                let min_samples = match rows.iter().all(|row| row.purpose == Purpose::Control) {
+                    true => rules.get_direct_min_samples(),
+                    false => rules.get_reflector_min_samples(),
+                };
+                if samples >= min_samples && floors.is_reached(rows, floors.host) {
+                    senders.add_sender(rows, true, |is_initial| match context.is_excluded(host) {
+                        true => f32::INFINITY,
+                        false => partition.host_rates.get_packets(host, is_initial, epoch, rules),
+                    });
+                } else if !context.is_excluded(host) {
+                    light_rows.extend_from_slice(rows);
+                }
+            }
+            if sum_samples(&light_rows) >= rules.get_direct_min_samples()
+                && floors.is_reached(&light_rows, floors.source)
+            {
+                senders.add_sender(&light_rows, false, |is_initial| {
+                    partition.source_rates.get_packets(
+                        rows[0].get_source(),
+                        is_initial,
+                        epoch,
+                        rules,
+                    )
+                });
+            }
+        });
+        senders.is_attributed = vec![false; senders.rows.len()];
+        senders
     }
 
-    fn from_udp_rows<F: AddressFamily>(
-        rows: &[Row<F>],
-        is_folded: bool,
-        is_warming_up: bool,
-    ) -> Self {
-        let rows = &rows[..rows.len().min(MAX_INSPECTED_ROW_COUNT)];
-        let packet_count = (sum_counts(rows) / COUNT_SCALE) as usize;
-        let mut targets: Vec<_> = rows.iter().map(|row| (row.destination, row.port)).collect();
-        targets.sort_unstable();
-        targets.dedup();
-        let address_count = targets.chunk_by(|a, b| a.0 == b.0).count();
-        targets.sort_unstable_by_key(|target| target.1);
-        let port_count = targets.chunk_by(|a, b| a.1 == b.1).count();
-        // Sampled streams repeat their ports even within an epoch, and have few for each address.
-        let has_no_repeats = is_folded || 10 * targets.len() >= 9 * packet_count;
-        let has_few_repeats =
-            is_folded || packet_count <= MAX_PACKETS_PER_RANDOM_PORT as usize * targets.len();
-        let is_random = match is_warming_up {
-            true => has_no_repeats && port_count >= 8 * address_count,
-            false => has_no_repeats || (has_few_repeats && port_count >= 16 * address_count),
-        };
-        if port_count <= MAX_FLOW_PORT_COUNT || (address_count <= 2 && !is_random) {
-            Self::Flow
-        } else if is_random {
-            Self::Flooder
-        } else {
-            Self::Ordinary(1.0)
+    fn add_sender(
+        &mut self,
+        rows: &[FloodRow<F>],
+        is_host: bool,
+        get_usual_packets: impl Fn(bool) -> f32,
+    ) {
+        let is_initial = rows.iter().any(FloodRow::is_initial);
+        let start = self.rows.len();
+        self.rows.extend_from_slice(rows);
+        let rows = &mut self.rows[start..];
+        assign_fragments(rows);
+        rows.sort_unstable_by_key(FloodRow::get_vector_and_destination);
+        let [mut connections, mut syns, mut acks, mut payloads, mut others] = [0.0; 5];
+        for row in &*rows {
+            *match (row.purpose, row.vector) {
+                (Purpose::Connection, _) => &mut connections,
+                (_, Vector::Syn) => &mut syns,
+                (Purpose::Segment, Vector::Tcp) => &mut others,
+                (Purpose::Segment, _) if row.packet_bytes > MAX_EMPTY_SEGMENT_BYTES => {
+                    &mut payloads
+                }
+                (Purpose::Segment, _) => &mut acks,
+                _ => continue,
+            } += row.samples;
         }
+        // A flood of one kind of segment is no data. A connection has handshakes or ACKs as well.
+        let data = connections + (payloads + others).min(syns + acks) + payloads.min(others);
+        let kind_count = [syns, acks, payloads, others].iter().filter(|&&it| it > 0.0).count();
+        self.senders.push(Sender {
+            rows: start..start + rows.len(),
+            is_host,
+            growth: compute_mean_packets(&*rows) / get_usual_packets(is_initial),
+            is_initial,
+            carries_data: data * MAX_SAMPLES_PER_DATA_SAMPLE >= sum_samples(rows),
+            has_mixed_flags: connections > 0.0 || kind_count > 1,
+        });
     }
 }
 
-/// The estimated packets that the heavy senders of each kind sent to one destination prefix.
-#[derive(Clone, Copy, Default)]
-pub struct Attribution {
-    pub flood_packets: f64,
-    pub flow_packets: f64,
-    /// The part of `flow_packets` whose sources exceed [`MAX_FLOW_PREFIX_COUNT`].
-    pub spread_flow_packets: f64,
-    /// Only those above the senders' mean counts.
-    pub ordinary_packets: f64,
-    /// The part of `ordinary_packets` that is from a [`Sender::Resumed`].
-    pub resumed_packets: f64,
-    /// The sources of `flood_packets`.
-    pub flooder_count: u32,
-    /// The sources of `flow_packets`.
-    pub flow_count: u32,
-    /// Those of them for which this is the lowest destination prefix of its region.
-    pub leading_flow_count: u32,
-}
-
-impl Attribution {
-    pub fn add_packets(&mut self, sender: Sender, packets: f64, is_leading: bool, is_spread: bool) {
-        match sender {
-            Sender::Flooder => {
-                self.flood_packets += packets;
-                self.flooder_count += 1;
-            }
-            Sender::Ordinary(fraction) => self.ordinary_packets += (fraction * packets).round(),
-            Sender::Resumed(fraction) => {
-                self.ordinary_packets += (fraction * packets).round();
-                self.resumed_packets += (fraction * packets).round();
-            }
-            Sender::Flow => {
-                self.flow_packets += packets;
-                self.spread_flow_packets += if is_spread { packets } else { 0.0 };
-                self.flow_count += 1;
-                self.leading_flow_count += u32::from(is_leading);
-            }
-        }
+/// Later fragments have no ports, so they take the vector and the ports of the sender's heaviest
+/// record that can hold their first fragments. Without one they count as reflected.
+fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
+    let is_fragment = |row: &FloodRow<F>| row.vector == Vector::Fragment;
+    let fragment_samples: f32 = rows.iter().filter(|it| is_fragment(it)).map(|it| it.samples).sum();
+    if fragment_samples == 0.0 {
+        return;
     }
-
-    /// Returns the mean over `epoch_count` epochs.
-    pub fn divide_packets(self, epoch_count: u32) -> Self {
-        let divisor = f64::from(epoch_count);
-        Self {
-            flood_packets: self.flood_packets / divisor,
-            flow_packets: self.flow_packets / divisor,
-            spread_flow_packets: self.spread_flow_packets / divisor,
-            ordinary_packets: self.ordinary_packets / divisor,
-            resumed_packets: self.resumed_packets / divisor,
-            ..self
+    let firsts =
+        rows.iter().filter(|it| !is_fragment(it) && it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES);
+    let first_samples: f32 = firsts.clone().map(|row| row.samples).sum();
+    let heaviest = firsts.max_by(|a, b| a.get_volume().bytes.total_cmp(&b.get_volume().bytes));
+    if let Some(&first) = heaviest
+        && first_samples * MAX_FRAGMENTS_PER_DATAGRAM >= fragment_samples
+    {
+        for row in rows.iter_mut().filter(|row| is_fragment(row)) {
+            (row.vector, row.purpose, row.source_port) =
+                (first.vector, first.purpose, first.source_port);
         }
-    }
-
-    pub fn add_attribution(&mut self, other: Self) {
-        self.resumed_packets += other.resumed_packets;
-        self.flood_packets += other.flood_packets;
-        self.flow_packets += other.flow_packets;
-        self.spread_flow_packets += other.spread_flow_packets;
-        self.ordinary_packets += other.ordinary_packets;
-        self.flooder_count += other.flooder_count;
-        self.flow_count += other.flow_count;
-        self.leading_flow_count += other.leading_flow_count;
     }
 }

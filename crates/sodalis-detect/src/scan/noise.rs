@@ -59,7 +59,7 @@ pub enum History {
 #[derive(Clone)]
 pub struct Tally {
     pub host: u64,
-    /// Probe records or sampled flood packets, times [`COUNT_SCALE`].
+    /// Probe records, times [`COUNT_SCALE`].
     pub count: u64,
     /// The host's rows in the open epoch, as indices into its block's rows.
     pub rows: Range<u32>,
@@ -461,7 +461,7 @@ fn compute_trimmed_mean(counts: &[f32; SOURCES_PER_BLOCK], record_weight: f32) -
 }
 
 /// Returns the smallest k with P(X >= k) <= `probability`, for Poisson distributed X.
-fn compute_poisson_quantile(mean: f64, probability: f64) -> u64 {
+pub fn compute_poisson_quantile(mean: f64, probability: f64) -> u64 {
     if mean > 500.0 {
         // Bernstein's inequality, where exp(-mean) approaches underflow.
         let exponent = -probability.ln();

@@ -2,23 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
-use sodalis_sketch::{FlagSet, Service, Vector};
+use sodalis_sketch::{FlagSet, Service};
 
 use crate::address::AddressFamily;
 use crate::count::classify::get_service;
 use crate::count::counter::{CODED_PROTOCOLS, FamilyObservation, TCP_CODE};
 
-/// Counts are fixed-point numbers with this denominator, because a long flow contributes a
-/// fraction of its packets to each epoch. It divides a minute into any whole number of seconds.
+/// Counts are fixed-point numbers with this denominator. Saved windows hold them.
 pub const COUNT_SCALE: u64 = 60;
 
 /// The value at which distinct destinations and ports saturate: the highest level in the sketch.
 const MAX_DISTINCT_COUNT: usize = 16;
 
 const PROTOCOL_CODE_MASK: u8 = 0x03;
-const IS_SHARED: u8 = 0x04;
-/// Replaces [`IS_SHARED`] in the rows of a flood table.
-const MAY_BE_ANSWER: u8 = IS_SHARED;
 const FOLDED_TARGETS_SHIFT: u32 = 3;
 /// As a count of folded targets, it means that they are enough for a scan.
 pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
@@ -30,11 +26,11 @@ pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
 pub struct Row<F: AddressFamily> {
     pub host: F::Host,
     pub destination: F::Address,
-    /// Probe records or sampled flood packets, times [`COUNT_SCALE`].
+    /// Probe records, times [`COUNT_SCALE`].
     pub count: u32,
     pub estimated_packets: u32,
     pub port: u16,
-    /// The observation's protocol code, [`IS_SHARED`], and the count of folded targets.
+    /// The observation's protocol code and the count of folded targets.
     flags: u8,
     /// The most that a single record added to `count`, divided by [`COUNT_SCALE`] and rounded up.
     pub record_weight: u8,
@@ -52,17 +48,6 @@ impl<F: AddressFamily> Row<F> {
             flags: observation.protocol_code & PROTOCOL_CODE_MASK,
             record_weight: count.div_ceil(COUNT_SCALE).try_into().unwrap_or(u8::MAX),
         }
-    }
-
-    /// Returns a row for a flood table.
-    #[inline(always)]
-    pub fn from_flood(
-        observation: &FamilyObservation<F>,
-        count: u64,
-        estimated_packets: u64,
-    ) -> Self {
-        let row = Self::new(observation, count, estimated_packets);
-        Self { flags: row.flags | (u8::from(observation.may_be_answer()) * MAY_BE_ANSWER), ..row }
     }
 
     #[inline(always)]
@@ -115,35 +100,11 @@ impl<F: AddressFamily> Row<F> {
     }
 
     pub fn set_folded_targets(&mut self, count: u8) {
-        self.flags = self.flags & (PROTOCOL_CODE_MASK | IS_SHARED) | count << FOLDED_TARGETS_SHIFT;
+        self.flags = self.flags & PROTOCOL_CODE_MASK | count << FOLDED_TARGETS_SHIFT;
     }
 
     pub fn has_port(&self) -> bool {
         matches!(self.get_protocol(), TCP | UDP)
-    }
-
-    /// Returns the flood vector for which this probe row counts too.
-    ///
-    /// A probe of one packet has the same row under the scan rule and under the flood rule. Storing
-    /// it once halves the work in an outbreak and in a flood on unused space.
-    pub fn get_shared_vector(&self) -> Option<Vector> {
-        match self.get_protocol() {
-            _ if self.flags & IS_SHARED == 0 => None,
-            TCP => Some(Vector::Syn),
-            UDP => Some(Vector::Udp),
-            ICMP => Some(Vector::Icmp),
-            _ => None,
-        }
-    }
-
-    pub fn set_shared(&mut self, is_shared: bool) {
-        self.flags = self.flags & !IS_SHARED | if is_shared { IS_SHARED } else { 0 };
-    }
-
-    /// Returns [`Observation::may_be_answer`](crate::count::counter::Observation::may_be_answer) of the
-    /// records in this row of a flood table.
-    pub fn may_be_answer(&self) -> bool {
-        self.flags & MAY_BE_ANSWER != 0
     }
 
     pub fn add_counts(&mut self, other: &Self) {
@@ -155,10 +116,6 @@ impl<F: AddressFamily> Row<F> {
 
 pub fn sum_counts<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
     rows.iter().map(|row| u64::from(row.count)).sum()
-}
-
-pub fn sum_estimated_packets<F: AddressFamily>(rows: &[Row<F>]) -> u64 {
-    rows.iter().map(|row| u64::from(row.estimated_packets)).sum()
 }
 
 /// A set that ignores insertions once it has [`MAX_DISTINCT_COUNT`] values.

@@ -8,6 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 /// The longest `scan_window_seconds`. It bounds the per-epoch state that a gateway retains.
 const MAX_SCAN_WINDOW_SECONDS: u32 = 86_400;
+/// The longest `flood_window_seconds`.
+const MAX_FLOOD_WINDOW_SECONDS: u32 = 600;
 /// The highest `scan_min_destinations`. The work for each source grows with its square.
 const MAX_SCAN_MIN_DESTINATIONS: u32 = 256;
 
@@ -22,7 +24,8 @@ pub struct DetectionSettings {
     pub scan_min_probes: u32,
     /// Estimated packets a second of one vector at which a destination prefix is flooded.
     pub flood_min_packets_per_second: u64,
-    /// Sampled packets of one vector that a prefix must send to flooded destinations in an epoch.
+    /// Sampled packets of one vector that a prefix must send to flooded destinations in the
+    /// flood window. A reflector needs a fifth of them.
     pub flood_min_sampled_packets: u32,
     /// Distinct targets that a scanner must probe within the window.
     pub scan_min_destinations: u32,
@@ -34,6 +37,10 @@ pub struct DetectionSettings {
     pub flood_noise_packets_per_second: u64,
     /// Estimated rate below which a sender to a flooded destination is not reported.
     pub flood_min_source_packets_per_second: u64,
+    /// How long a sender's samples add up, and its vote is held. With 0, each epoch stands alone.
+    pub flood_window_seconds: u32,
+    /// Estimated bits a second of one vector at which a destination prefix is flooded too, or 0.
+    pub flood_min_bits_per_second: u64,
     /// How long a member keeps reporting a source after its last offending record, or 0. It finds
     /// sources that visit members in turn, and is off because a member's absence then shows more of its
     /// sources. Turn it on if all members accept that; see `journal/vote-lifetime.md`.
@@ -57,6 +64,8 @@ impl Default for DetectionSettings {
             flood_baseline_seconds: 300,
             flood_noise_packets_per_second: 20_000,
             flood_min_source_packets_per_second: 100,
+            flood_window_seconds: 60,
+            flood_min_bits_per_second: 400_000_000,
             vote_lifetime_seconds: 0,
             vote_repeat_percent: 100,
             allowlist: Vec::new(),
@@ -70,6 +79,8 @@ pub enum DetectionSettingsError {
     ZeroSetting(&'static str),
     #[error("scan_window_seconds is {0}, expected at most {MAX_SCAN_WINDOW_SECONDS}")]
     WindowTooLong(u32),
+    #[error("flood_window_seconds is {0}, expected at most {MAX_FLOOD_WINDOW_SECONDS}")]
+    FloodWindowTooLong(u32),
     #[error("scan_min_destinations is {0}, expected at most {MAX_SCAN_MIN_DESTINATIONS}")]
     TooManyDestinations(u32),
     #[error("vote_repeat_percent is {0}, expected 1 to 100")]
@@ -87,6 +98,8 @@ impl DetectionSettings {
             flood_baseline_seconds: 0,
             flood_noise_packets_per_second: 0,
             flood_min_source_packets_per_second: 0,
+            flood_window_seconds: 0,
+            flood_min_bits_per_second: 0,
             vote_lifetime_seconds: 0,
             ..Self::default()
         }
@@ -105,6 +118,9 @@ impl DetectionSettings {
         }
         if self.scan_window_seconds > MAX_SCAN_WINDOW_SECONDS {
             return Err(DetectionSettingsError::WindowTooLong(self.scan_window_seconds));
+        }
+        if self.flood_window_seconds > MAX_FLOOD_WINDOW_SECONDS {
+            return Err(DetectionSettingsError::FloodWindowTooLong(self.flood_window_seconds));
         }
         if self.scan_min_destinations > MAX_SCAN_MIN_DESTINATIONS {
             return Err(DetectionSettingsError::TooManyDestinations(self.scan_min_destinations));
@@ -149,6 +165,7 @@ mod tests {
         assert_eq!(validate_toml("allowlist = ['8.8.8.8', ' 2001:4860::/32']"), Ok(()));
         assert_eq!(validate_toml("scan_min_destinations = 257"), Err(TooManyDestinations(257)));
         assert_eq!(validate_toml("vote_repeat_percent = 101"), Err(InvalidRepeatPercent(101)));
+        assert_eq!(validate_toml("flood_window_seconds = 601"), Err(FloodWindowTooLong(601)));
         let prefix = "8.8.8.8/24".parse().unwrap();
         assert_eq!(validate_toml("allowlist = ['8.8.8.8/24']"), Err(HostBitsSet(prefix)));
     }

@@ -297,8 +297,7 @@ impl Reader {
                     self.extend_span(epoch, path)?;
                 }
                 counter.set_exporter(exporter);
-                counter.set_epoch(epoch, timing.epoch_seconds);
-                counter.set_arrival(Some(get_arrival_millis(epoch)));
+                counter.set_arrival(timing.get_epoch_millis() - 1);
                 counter.add_selected_records(&records, &omitted);
                 buffered_byte_count += counter.get_byte_count();
                 buffered.entry(epoch).or_default().merge_counts(counter.take_counts());

@@ -1,10 +1,8 @@
 //! The steps that shrink the tables at the memory limit.
 
-use sodalis_sketch::{Parallelism, Vector};
+use sodalis_sketch::Parallelism;
 
 use crate::address::AddressFamily;
-use crate::flood::destinations::DestinationSet;
-use crate::scan::row::Row;
 use crate::scan::unused_space::table::{Detail, NoiseInterval, Table};
 use crate::scan::unused_space::window::Window;
 use crate::settings::Rules;
@@ -25,19 +23,14 @@ pub enum Loss {
 }
 
 /// Returns the steps, least harmful first.
-pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 9] {
+pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
     [
         (Loss::Counts, drop_scattered_rows),
-        (Loss::Nothing, |rule| {
-            let detail = if rule.vector.is_none() { Detail::Ports } else { Detail::Spread };
-            rule.fold_rows(detail)
-        }),
+        (Loss::Nothing, |rule| rule.fold_rows(Detail::Ports)),
         (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::New)),
         (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::Recorded)),
         // Loses the votes for probed ports beyond 16 of a host.
         (Loss::Votes, |rule| rule.fold_port_rows()),
-        // Loses the early packets of a flood that reaches its threshold later in the epoch.
-        (Loss::Counts, |rule| rule.drop_unflooded_rows()),
         // Loses what a source sends more slowly than one record between two shrinks.
         (Loss::Counts, |rule| rule.drop_single_records()),
         // Loses distinct destinations, ports and services.
@@ -47,10 +40,9 @@ pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 9] {
 }
 
 pub fn drop_scattered_rows<F: AddressFamily>(rule: RuleTables<F>) {
-    let is_scan_rule = rule.vector.is_none();
     if rule.has_dropped_noise() {
         rule.update_tables(|table, window| {
-            table.drop_scattered_rows(window.list_counted_hosts().take_while(|_| is_scan_rule));
+            table.drop_scattered_rows(window.list_counted_hosts());
         });
     }
 }
@@ -58,10 +50,8 @@ pub fn drop_scattered_rows<F: AddressFamily>(rule: RuleTables<F>) {
 /// Drops the noise of a rule that has dropped some at the memory limit.
 pub fn drop_all_noise<F: AddressFamily>(rule: RuleTables<F>) {
     if rule.has_dropped_noise() {
-        let (is_scan_rule, rules) = (rule.vector.is_none(), rule.rules);
-        rule.update_tables(|table, window| {
-            drop_noise(table, NoiseInterval::Whole, is_scan_rule.then_some(window), rules)
-        });
+        let rules = rule.rules;
+        rule.update_tables(|table, window| drop_noise(table, NoiseInterval::Whole, window, rules));
     }
 }
 
@@ -69,22 +59,17 @@ pub fn drop_all_noise<F: AddressFamily>(rule: RuleTables<F>) {
 fn drop_noise<F: AddressFamily>(
     table: &mut Table<F>,
     interval: NoiseInterval,
-    window: Option<&Window<F>>,
+    window: &Window<F>,
     rules: &Rules,
 ) {
-    let mut is_known_host = window.map(|window| window.create_known_host_test(rules));
-    table
-        .drop_noise(interval, |host| is_known_host.as_mut().is_some_and(|is_known| is_known(host)));
+    table.drop_noise(interval, window.create_known_host_test(rules));
 }
 
-/// The partitions of one rule, and what a step needs to know about them.
+/// The tables of all partitions, and what a step needs to know about them.
 pub struct RuleTables<'a, F: AddressFamily> {
     pub tables: &'a mut [Table<F>],
-    /// `None` for the scan rule.
-    pub vector: Option<Vector>,
-    /// The rule's share of the rows that may remain.
+    /// The rows that may remain.
     pub max_row_count: usize,
-    pub flooded: &'a DestinationSet,
     pub windows: &'a [Window<F>],
     pub rules: &'a Rules,
     pub parallelism: Parallelism,
@@ -92,25 +77,19 @@ pub struct RuleTables<'a, F: AddressFamily> {
 
 impl<'a, F: AddressFamily> RuleTables<'a, F> {
     fn fold_rows(self, detail: Detail) {
-        let is_scan_rule = self.vector.is_none();
-        let (is_counted, min_target_count) =
-            (self.create_counted_row_test(), self.get_min_target_count());
+        let min_target_count = self.rules.scan_min_destinations;
         self.update_tables(|table, _| {
             // The steps up to the loss of the spread were not enough before, so they are skipped.
             let detail = if table.has_lost_spread { Detail::Counts } else { detail };
-            if table.has_lost_spread && is_scan_rule {
-                table.retain_rows(|row| unshare_row(row, &is_counted));
-            }
-            table.fold_rows(detail, min_target_count, &is_counted);
+            table.fold_rows(detail, min_target_count);
         });
     }
 
     fn fold_port_rows(self) {
-        let (is_counted, min_target_count) =
-            (self.create_counted_row_test(), self.get_min_target_count());
+        let min_target_count = self.rules.scan_min_destinations;
         self.update_tables(|table, _| {
             if table.has_port_rows {
-                table.fold_rows(Detail::Spread, min_target_count, &is_counted);
+                table.fold_rows(Detail::Spread, min_target_count);
             }
         });
     }
@@ -119,34 +98,18 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
         if self.has_recurring_hosts() {
             return;
         }
-        let (is_scan_rule, rules) = (self.vector.is_none(), self.rules);
-        self.update_tables(|table, window| {
-            drop_noise(table, interval, is_scan_rule.then_some(window), rules)
-        });
-    }
-
-    fn drop_unflooded_rows(self) {
-        let (is_scan_rule, is_counted) = (self.vector.is_none(), self.create_counted_row_test());
-        self.update_tables(|table, _| {
-            table.retain_rows(|row| {
-                if is_scan_rule { unshare_row(row, &is_counted) } else { is_counted(row) }
-            })
-        });
+        let rules = self.rules;
+        self.update_tables(|table, window| drop_noise(table, interval, window, rules));
     }
 
     fn drop_single_records(self) {
         if self.has_recurring_hosts() {
             return;
         }
-        let (is_scan_rule, rules) = (self.vector.is_none(), self.rules);
+        let rules = self.rules;
         self.update_tables(|table, window| {
-            let mut is_known_host = window.create_known_host_test(rules);
-            table.drop_single_records(|host| is_scan_rule && is_known_host(host));
+            table.drop_single_records(window.create_known_host_test(rules));
         });
-    }
-
-    fn get_min_target_count(&self) -> u32 {
-        if self.vector.is_none() { self.rules.scan_min_destinations } else { 1 }
     }
 
     /// Returns whether the rows are those of an outbreak and not of a spoofed flood: one row for
@@ -169,27 +132,8 @@ impl<'a, F: AddressFamily> RuleTables<'a, F> {
         [0, 1].map(|index| counts.iter().map(|counts| counts[index]).sum())
     }
 
-    /// Returns a predicate for whether a row belongs to no vector, or to a flooded destination.
-    fn create_counted_row_test(&self) -> impl Fn(&Row<F>) -> bool + Sync + use<'a, F> {
-        let (vector, flooded) = (self.vector, self.flooded);
-        move |row| {
-            vector
-                .or(row.get_shared_vector())
-                .is_none_or(|vector| flooded.contains_row(vector, row))
-        }
-    }
-
     fn update_tables(self, update: impl Fn(&mut Table<F>, &Window<F>) + Sync) {
         let partitions = self.tables.iter_mut().zip(self.windows);
         self.parallelism.map_tasks(partitions, |(table, window)| update(table, window));
     }
-}
-
-/// Keeps the probe `row` for the scan rule only, unless it `is_counted`. Returns true.
-#[inline]
-fn unshare_row<F: AddressFamily>(row: &mut Row<F>, is_counted: impl Fn(&Row<F>) -> bool) -> bool {
-    if !is_counted(row) {
-        row.set_shared(false);
-    }
-    true
 }

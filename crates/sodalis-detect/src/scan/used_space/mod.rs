@@ -27,7 +27,7 @@ use sodalis_sketch::Vector;
 use crate::address::AddressFamily;
 use crate::count::classify::{is_login_port, is_peer_to_peer_port};
 use crate::count::counter::{FamilyObservation, Login, Observation, Unaligned};
-use crate::flood::destinations::DestinationSet;
+use crate::flood::alerts::SpoofedFloods;
 use crate::report::output::Output;
 use crate::scan::host_filter::HostFilter;
 use crate::scan::noise::get_zone;
@@ -146,13 +146,13 @@ pub struct UsedSpace<F: AddressFamily> {
 
 /// Returns whether `row` may be part of one of the `spoofed` floods.
 #[inline]
-pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &DestinationSet) -> bool {
+pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &SpoofedFloods) -> bool {
     let vector = match row.get_protocol() {
         TCP => Vector::Syn,
         ICMP => Vector::Icmp,
         _ => Vector::Udp,
     };
-    spoofed.contains_row(vector, row)
+    spoofed.contains_flood(row.get_destination_prefix(), vector)
 }
 
 impl<F: AddressFamily> UsedSpace<F> {
@@ -457,7 +457,7 @@ impl<F: AddressFamily> UsedSpace<F> {
     pub fn close_epoch(
         &mut self,
         skipped_epoch_count: u32,
-        spoofed: &DestinationSet,
+        spoofed: &SpoofedFloods,
         key: &NoiseKey,
         rules: &Rules,
         output: &mut Output,
@@ -550,16 +550,14 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// Forgets the expired hosts, and the records to the `spoofed` destinations of the closed epoch.
     /// At the memory limit, also forgets the hosts with the fewest attempts. It has an effect once
     /// after each close, and must precede the next epoch's first record.
-    pub fn expire_hosts(&mut self, spoofed: &DestinationSet, key: &NoiseKey, rules: &Rules) {
+    pub fn expire_hosts(&mut self, spoofed: &SpoofedFloods, key: &NoiseKey, rules: &Rules) {
         if !mem::take(&mut self.is_expiry_due) {
             return;
         }
         self.match_early_hosts(|_, _| true);
         self.mark_first_syns_of_clients();
         self.early_hosts = EarlyHosts::default();
-        let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
-            .map(|vector| spoofed.has_vector(vector))
-            .contains(&true);
+        let has_spoofed_flood = !spoofed.get_vectors().is_empty();
         let is_halving = self.clock.is_multiple_of(rules.window_epochs.div_ceil(2));
         let mut attempt_count = 0;
         let client_lifetime = CLIENT_LIFETIME_SECONDS.div_ceil(rules.epoch_seconds);

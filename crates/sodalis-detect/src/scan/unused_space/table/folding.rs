@@ -2,7 +2,7 @@
 
 use super::{Table, count_host_rows};
 use crate::address::AddressFamily;
-use crate::scan::row::{Row, SaturatingSet, Spread};
+use crate::scan::row::{Row, Spread};
 use crate::scan::targets::{Target, TargetSet};
 
 /// What [`Table::fold_rows`] preserves.
@@ -16,24 +16,15 @@ pub enum Detail {
 }
 
 impl<F: AddressFamily> Table<F> {
-    /// Folds rows of one host into one another, which preserves all counts and `detail`. Rows for
-    /// which `is_counted` is false may yet be discarded by destination prefix, so they are folded
-    /// only within one. A host's rows still show whether it has `min_target_count` targets.
-    pub fn fold_rows(
-        &mut self,
-        detail: Detail,
-        min_target_count: u32,
-        is_counted: impl Fn(&Row<F>) -> bool,
-    ) {
+    /// Folds rows of one host into one another, which preserves all counts and `detail`.
+    /// A host's rows still show whether it has `min_target_count` targets.
+    pub fn fold_rows(&mut self, detail: Detail, min_target_count: u32) {
         let mut targets = TargetSet::new(min_target_count);
         self.has_folded_rows = true;
         self.has_lost_spread |= detail == Detail::Counts;
         let get_port = |row: &Row<F>| {
             // The ports are permuted, so that the first targets are not those of the lowest ports.
             (detail == Detail::Ports).then_some((row.get_protocol(), row.port.wrapping_mul(0x9e37)))
-        };
-        let get_group = |row: &Row<F>| {
-            (row.get_shared_vector(), (!is_counted(row)).then(|| row.get_destination_prefix()))
         };
         // In a spoofed flood nearly every host has one row, so runs of those are skipped together.
         let count_group_rows = |rows: &[Row<F>]| match rows
@@ -48,36 +39,23 @@ impl<F: AddressFamily> Table<F> {
             if count_host_rows(rows) == Some(1) {
                 return rows.len();
             }
-            rows.sort_unstable_by_key(|row| (get_group(row), get_port(row)));
-            let mut retained_count = 0;
+            rows.sort_unstable_by_key(get_port);
             if detail == Detail::Counts {
-                let mut start = 0;
-                while let Some(mut row) = rows.get(start).copied() {
-                    let group = get_group(&row);
-                    let others =
-                        rows[start + 1..].iter().take_while(|other| get_group(other) == group);
-                    let end = start + 1 + others.inspect(|other| row.add_counts(other)).count();
-                    row.set_folded_targets(targets.fold_unrepeated_targets(&rows[start..end]));
-                    rows[retained_count] = row;
-                    (start, retained_count) = (end, retained_count + 1);
-                }
-                return retained_count;
+                let mut row = rows[0];
+                rows[1..].iter().for_each(|other| row.add_counts(other));
+                row.set_folded_targets(targets.fold_unrepeated_targets(rows));
+                rows[0] = row;
+                return 1;
             }
-            let (mut spread, mut prefixes) = (Spread::default(), SaturatingSet::default());
+            let (mut spread, mut retained_count) = (Spread::default(), 0);
             targets.clear_targets();
             for index in 0..rows.len() {
                 let row = rows[index];
-                let starts_group =
-                    index == 0 || get_group(&row) != get_group(&rows[retained_count - 1]);
-                if starts_group {
-                    (spread, prefixes) = Default::default();
-                }
                 let adds_spread = spread.add_row(&row)
-                    | prefixes.insert_value(row.get_destination_prefix())
                     | targets.insert_target(Target::from_row(&row))
                     | (row.count_folded_targets() > 0);
                 if adds_spread
-                    || starts_group
+                    || index == 0
                     || get_port(&row) != get_port(&rows[retained_count - 1])
                 {
                     has_port_rows |= !adds_spread && !starts_group;

@@ -9,10 +9,8 @@ mod spoofing;
 use std::mem;
 
 use foldhash::HashMap;
-use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
-use crate::count::classify::MAX_PACKETS_PER_RANDOM_PORT;
 use crate::scan::noise::{MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
 use crate::scan::row::{COUNT_SCALE, Row, Spread, sum_counts};
 use crate::scan::sorting::{merge_rows, push_row, sort_rows, take_group};
@@ -186,36 +184,6 @@ impl<F: AddressFamily> Table<F> {
         RowCursor { row_count: self.rows.len(), sorted_count: self.sorted_count, index: None }
     }
 
-    /// Returns a sorted copy of the rows for which `is_selected` holds, with those that `probes`
-    /// shares with `vector`, and with an upper bound on their dropped noise.
-    pub fn select_rows(
-        &mut self,
-        probes: Option<&Self>,
-        vector: Vector,
-        is_selected: impl Fn(&Row<F>) -> bool,
-    ) -> Self {
-        let (sorted_rows, new_rows) = self.rows.split_at(self.sorted_count);
-        // The one table of IPv6 would be copied each time it doubles.
-        let mut rows = Vec::with_capacity(self.rows.len() + probes.map_or(0, Self::count_rows));
-        rows.extend(sorted_rows.iter().copied().filter(&is_selected));
-        let dropped_noise = mem::take(&mut self.dropped_noise);
-        let mut table = Self { sorted_count: rows.len(), rows, dropped_noise, ..*self };
-        table.rows.extend(new_rows.iter().copied().filter(&is_selected));
-        if let Some(probes) = probes {
-            let shared_rows =
-                probes.rows.iter().filter(|row| row.get_shared_vector() == Some(vector));
-            table.rows.extend(shared_rows.copied().filter(&is_selected));
-            for (&block, &noise) in &probes.dropped_noise {
-                *table.dropped_noise.entry(block).or_default() += noise;
-            }
-            table.dropped_source_count += probes.dropped_source_count;
-            table.has_lost_spread |= probes.has_lost_spread;
-            table.has_folded_rows |= probes.has_folded_rows;
-        }
-        table.sort_rows();
-        table
-    }
-
     pub fn retain_rows(&mut self, is_retained: impl Fn(&mut Row<F>) -> bool) {
         let (mut index, old_sorted_count) = (0, self.sorted_count);
         self.rows.retain_mut(|row| {
@@ -225,20 +193,6 @@ impl<F: AddressFamily> Table<F> {
             is_retained
         });
         self.filtered_count = 0;
-    }
-
-    /// Drops the hosts that repeat a few ports. They are streams, not a random-port flood.
-    pub fn drop_streams(&mut self) {
-        if self.has_lost_spread {
-            return;
-        }
-        self.rewrite_groups(count_host_rows, |rows| {
-            let mut spread = Spread::default();
-            rows.iter().for_each(|row| _ = spread.add_row(row));
-            let max_count = spread.ports.count_values() * MAX_PACKETS_PER_RANDOM_PORT * COUNT_SCALE;
-            let is_stream = !spread.ports.is_saturated() && sum_counts(rows) > max_count;
-            if is_stream { 0 } else { rows.len() }
-        });
     }
 
     /// Drops the sources that have a single row of one record, except for known hosts.

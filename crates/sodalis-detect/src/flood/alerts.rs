@@ -1,0 +1,158 @@
+//! The member's own flooded destinations, whether or not their sources can be named.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{FlagSet, Vector};
+
+use super::buckets::Buckets;
+use super::classify::Purpose;
+use super::destinations::{Destination, Destinations, Surge, Surges, TrafficKey};
+use super::senders::Senders;
+use super::shapes::MIN_GROWTH;
+use crate::address::AddressFamily;
+use crate::report::evidence::{FloodedDestination, MAX_LIST_LENGTH};
+use crate::report::output::Output;
+
+/// The prefixes and vectors whose whole excess reaches the threshold.
+#[derive(Default)]
+pub struct LargeSurges {
+    /// Those that legitimate senders do not explain.
+    pub flooded: HashSet<TrafficKey>,
+    pub spoofed: SpoofedFloods,
+}
+
+impl LargeSurges {
+    pub fn from_senders<F: AddressFamily>(
+        partitions: &[Senders<F>],
+        surges: &Surges,
+        destinations: &Destinations,
+    ) -> Self {
+        let is_large = |(key, surge): &(&TrafficKey, &Surge)| {
+            matches!((key.get_destination(), key.get_vector()), (Destination::Prefix(_), Some(_)))
+                && surge.excess.get_fraction_of(surge.threshold) >= 1.0
+        };
+        // The traffic of legitimate senders, and of all that stand out from noise.
+        let mut parts: HashMap<TrafficKey, [Buckets; 2]> = surges
+            .by_key
+            .iter()
+            .filter(is_large)
+            .map(|(&key, _)| (key, Default::default()))
+            .collect();
+        for Senders { senders, rows, .. } in partitions {
+            for sender in senders {
+                let is_usual = sender.growth > 0.0 && sender.growth <= MIN_GROWTH;
+                for row in &rows[sender.rows.clone()] {
+                    let Some([legitimate, real]) = parts.get_mut(&row.get_key()) else { continue };
+                    let is_connection = row.purpose == Purpose::Segment && sender.has_mixed_flags;
+                    let is_legitimate = is_usual || sender.carries_data || is_connection;
+                    for (buckets, is_part) in [(legitimate, is_legitimate), (real, sender.is_host)]
+                    {
+                        if is_part {
+                            buckets.add_volume(row.get_volume(), row.get_span(), row.is_current());
+                        }
+                    }
+                }
+            }
+        }
+        let mut large = Self::default();
+        for (key, parts) in parts {
+            let Some(buckets) = destinations.get_buckets(key) else { continue };
+            let threshold = surges.by_key[&key].threshold;
+            let [is_flooded, is_spoofed] = parts
+                .map(|part| buckets.find_peak_without(&part).get_fraction_of(threshold) >= 1.0);
+            large.flooded.extend(is_flooded.then_some(key));
+            // The light senders of a reflection vector are reflectors, whose addresses are real.
+            let is_direct = key.get_vector().is_some_and(|vector| !vector.is_reflection());
+            large.spoofed.0.extend((is_flooded && is_spoofed && is_direct).then_some(key));
+        }
+        large
+    }
+}
+
+/// The prefixes and vectors that get a whole threshold from sources that look random.
+#[derive(Clone, Default)]
+pub struct SpoofedFloods(HashSet<TrafficKey>);
+
+impl SpoofedFloods {
+    #[inline]
+    pub fn contains_flood(&self, prefix: u64, vector: Vector) -> bool {
+        self.0.contains(&TrafficKey::new(Destination::Prefix(prefix), Some(vector)))
+    }
+
+    pub fn get_vectors(&self) -> FlagSet<Vector> {
+        self.0.iter().filter_map(|key| key.get_vector()).collect()
+    }
+
+    pub fn remove_key(&mut self, key: TrafficKey) {
+        self.0.remove(&key);
+    }
+}
+
+struct Alert {
+    epoch: Epoch,
+    vector: Vector,
+    packets: f32,
+    is_spoofed: bool,
+}
+
+/// The latest alert for each prefix and vector. Like a vote, it is held for the flood window.
+#[derive(Default)]
+pub struct Alerts(HashMap<TrafficKey, Alert>);
+
+impl Alerts {
+    /// Records that `surge` of `key` is a flood with `vector`.
+    pub fn add_alert(
+        &mut self,
+        key: TrafficKey,
+        vector: Vector,
+        surge: Surge,
+        spoofed: &SpoofedFloods,
+        epoch: Epoch,
+    ) {
+        // The rate is published as a level, so it has the same noise as the threshold.
+        let noise = surge.threshold.packets * (1.0 - 1.0 / surge.noise_factor);
+        let excess = surge.excess.packets.max(surge.initial_packets.unwrap_or(0.0));
+        let packets = (excess - noise).max(excess / 2.0);
+        self.0.insert(key, Alert { epoch, vector, packets, is_spoofed: spoofed.0.contains(&key) });
+    }
+
+    pub fn retain_epochs(&mut self, is_retained: impl Fn(Epoch) -> bool) {
+        self.0.retain(|_, alert| is_retained(alert.epoch));
+    }
+
+    pub fn write_alerts<F: AddressFamily>(&self, epoch_seconds: u32, output: &mut Output) {
+        let mut packets = HashMap::<_, f32>::default();
+        for (key, alert) in &self.0 {
+            *packets.entry((key.get_destination().to_network::<F>(), alert.vector)).or_default() +=
+                alert.packets;
+            if alert.is_spoofed {
+                output.report.activity.spoofed_floods.insert_flag(alert.vector);
+            }
+        }
+        output.evidence.flooded_destinations.extend(packets.into_iter().map(
+            |((prefix, vector), packets)| FloodedDestination {
+                prefix,
+                vector,
+                packets_per_second: (packets / epoch_seconds as f32).ceil() as u64,
+            },
+        ));
+    }
+}
+
+/// Adds the activity votes for the flooded destinations of both families, and cuts their list.
+pub fn add_flood_activity(Output { report, evidence, .. }: &mut Output) {
+    report.activity.reflection_ports.sort_unstable();
+    report.activity.reflection_ports.dedup();
+    let floods = &mut evidence.flooded_destinations;
+    for flood in &*floods {
+        let rate = report.activity.flood_rates.entry(flood.vector).or_default();
+        *rate = rate.saturating_add(flood.packets_per_second);
+    }
+    let prefixes = BTreeSet::from_iter(floods.iter().map(|flood| flood.prefix));
+    report.activity.flooded_destination_count = prefixes.len() as u64;
+    floods.sort_by_key(|flood| (Reverse(flood.packets_per_second), flood.prefix, flood.vector));
+    floods.truncate(MAX_LIST_LENGTH);
+}

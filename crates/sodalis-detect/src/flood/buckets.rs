@@ -1,0 +1,158 @@
+//! Traffic by the epoch in which it flowed, whenever its records arrived.
+
+use std::ops::{Add, AddAssign, Mul, Sub};
+
+use serde::{Deserialize, Serialize};
+
+/// The resolution of a [`Span`].
+pub const TICKS_PER_EPOCH: u32 = 64;
+
+/// Estimated packets and bytes in one epoch.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Volume {
+    pub packets: f32,
+    pub bytes: f32,
+}
+
+impl Volume {
+    pub const ZERO: Self = Self { packets: 0.0, bytes: 0.0 };
+
+    #[inline(always)]
+    pub fn combine_with(self, other: Self, combine: impl Fn(f32, f32) -> f32) -> Self {
+        Self {
+            packets: combine(self.packets, other.packets),
+            bytes: combine(self.bytes, other.bytes),
+        }
+    }
+
+    /// Returns the larger of the two fractions of `threshold` that this volume reaches.
+    pub fn get_fraction_of(self, threshold: Self) -> f32 {
+        (self.packets / threshold.packets).max(self.bytes / threshold.bytes)
+    }
+}
+
+impl Add for Volume {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine_with(other, f32::add)
+    }
+}
+
+impl AddAssign for Volume {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Sub for Volume {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine_with(other, f32::sub)
+    }
+}
+
+impl Mul<f32> for Volume {
+    type Output = Self;
+
+    fn mul(self, factor: f32) -> Self {
+        Self { packets: self.packets * factor, bytes: self.bytes * factor }
+    }
+}
+
+/// When packets flowed, in ticks before the end of the open epoch. `newest` is below `oldest`.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub newest: u32,
+    pub oldest: u32,
+}
+
+impl Span {
+    pub fn extend_to(self, other: Self) -> Self {
+        Self { newest: self.newest.min(other.newest), oldest: self.oldest.max(other.oldest) }
+    }
+
+    /// Returns the length in epochs, but at least 1, because a rate is never measured over less.
+    pub fn count_epochs(self) -> f32 {
+        ((self.oldest - self.newest) as f32 / TICKS_PER_EPOCH as f32).max(1.0)
+    }
+}
+
+/// One volume for each epoch, newest first.
+#[derive(Clone, Default)]
+pub struct Buckets {
+    /// From the records that arrived in the open epoch.
+    arrived: Vec<Volume>,
+    /// From the records that arrived earlier.
+    earlier: Vec<Volume>,
+}
+
+impl Buckets {
+    /// Spreads `volume` evenly over `span`. `is_current` is whether it arrived in the open epoch.
+    #[inline(always)]
+    pub fn add_volume(&mut self, volume: Volume, span: Span, is_current: bool) {
+        let buckets = if is_current { &mut self.arrived } else { &mut self.earlier };
+        let (first, end) = (span.newest / TICKS_PER_EPOCH, span.oldest.div_ceil(TICKS_PER_EPOCH));
+        if buckets.len() < end as usize {
+            buckets.resize(end as usize, Volume::ZERO);
+        }
+        if end == first + 1 {
+            return buckets[first as usize] += volume;
+        }
+        let length = (span.oldest - span.newest) as f32;
+        for index in first..end {
+            let ticks = span.oldest.min((index + 1) * TICKS_PER_EPOCH)
+                - span.newest.max(index * TICKS_PER_EPOCH);
+            buckets[index as usize] += volume * (ticks as f32 / length);
+        }
+    }
+
+    pub fn merge_buckets(&mut self, other: &Self) {
+        add_elements(&mut self.arrived, &other.arrived);
+        add_elements(&mut self.earlier, &other.earlier);
+    }
+
+    /// Returns the highest total among the epochs to which the open epoch's records have added.
+    pub fn find_peak(&self) -> Volume {
+        self.find_peak_without(&Self::default())
+    }
+
+    /// Returns the same after subtracting `part` from each epoch.
+    pub fn find_peak_without(&self, part: &Self) -> Volume {
+        let indices = (0..self.arrived.len()).filter(|&index| self.arrived[index].packets > 0.0);
+        let totals = indices.map(|index| self.get_total(index) - part.get_total(index));
+        totals.fold(Volume::ZERO, |peak, total| peak.combine_with(total, f32::max))
+    }
+
+    fn get_total(&self, index: usize) -> Volume {
+        let get_volume = |buckets: &[Volume]| buckets.get(index).copied().unwrap_or_default();
+        get_volume(&self.arrived) + get_volume(&self.earlier)
+    }
+
+    /// Makes the earlier records older by `epoch_count` epochs.
+    pub fn skip_epochs(&mut self, epoch_count: usize) {
+        if !self.earlier.is_empty() {
+            self.earlier.reserve_exact(epoch_count);
+            self.earlier.splice(..0, std::iter::repeat_n(Volume::ZERO, epoch_count));
+        }
+    }
+
+    /// Opens the next epoch, and removes all but `retained_count` buckets. Returns the removed ones,
+    /// oldest first.
+    pub fn open_epoch(&mut self, retained_count: usize) -> impl Iterator<Item = Volume> {
+        add_elements(&mut self.earlier, &self.arrived);
+        self.arrived.clear();
+        self.skip_epochs(1);
+        self.earlier.drain(retained_count.min(self.earlier.len())..).rev()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.arrived.is_empty() && self.earlier.iter().all(|volume| volume.packets == 0.0)
+    }
+}
+
+fn add_elements(sums: &mut Vec<Volume>, values: &[Volume]) {
+    sums.resize(sums.len().max(values.len()), Volume::ZERO);
+    sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum += value);
+}

@@ -1,0 +1,167 @@
+//! The records that random spoofing could explain.
+//!
+//! A spoofed flood draws its sources uniformly from some range, so the records of each prefix in that
+//! range are Poisson distributed. The mean is estimated from the prefix's neighbours in its source, in
+//! its *zone* of 16 sources, and in its *block* of 256 sources. The highest estimate applies.
+
+use super::row::{FloodRow, FlowKind, split_by_prefix};
+use crate::address::AddressFamily;
+use crate::scan::noise::compute_poisson_quantile;
+
+/// The probability that spoofing gives one host a member's vote. If all of IPv4 is spoofed at each of
+/// 400 members, three of them then vote for the same host in one window of 1,000.
+const FALSE_VOTE_PROBABILITY: f64 = 3e-7;
+/// The fewest hosts of a range from which its noise is estimated.
+const MIN_HOST_COUNT: usize = 16;
+/// The smallest spoofed range that is recognized: an IPv4 /27.
+const MIN_RANGE_SIZE: usize = 32;
+/// A random source address does not recur within a flow, so spoofed records have few samples.
+const MAX_SPOOFED_RECORD_SAMPLES: f32 = 4.0;
+/// The bits by which a zone is shorter than a source, and a block than a zone.
+const RANGE_BITS: u32 = 4;
+
+/// Returns the bits of a host that follow its block.
+pub fn get_block_shift<F: AddressFamily>() -> u32 {
+    2 * F::LEVEL_BITS + 2 * RANGE_BITS
+}
+
+/// The records from which the prefixes of one source are not noise.
+#[derive(Clone, Copy)]
+pub struct Floors {
+    pub host: f32,
+    pub subnet: f32,
+    pub source: f32,
+    /// The samples of a typical spoofed record.
+    record_samples: f32,
+}
+
+impl Floors {
+    /// Returns whether `rows` have at least `floor` records, or a record that no spoofer leaves.
+    pub fn is_reached<F: AddressFamily>(&self, rows: &[FloodRow<F>], floor: f32) -> bool {
+        let is_flow = |row: &FloodRow<F>| {
+            row.samples > MAX_SPOOFED_RECORD_SAMPLES && row.flow_kind != FlowKind::Folded
+        };
+        count_records(rows, self.record_samples) >= floor || rows.iter().any(is_flow)
+    }
+
+    pub fn convert_to_samples(&self, floor: f32) -> f32 {
+        floor * self.record_samples
+    }
+}
+
+/// The sources at which noise could reach `flood_min_sampled_packets`.
+#[derive(Clone, Copy, Default)]
+pub struct RaisedFloors {
+    pub source_count: u64,
+    pub max_samples: f32,
+}
+
+impl RaisedFloors {
+    pub fn add_source(&mut self, floors: Floors, min_samples: f32) {
+        let max_samples = floors.convert_to_samples(floors.source);
+        if max_samples > min_samples {
+            self.merge_floors(Self { source_count: 1, max_samples });
+        }
+    }
+
+    pub fn merge_floors(&mut self, other: Self) {
+        self.source_count += other.source_count;
+        self.max_samples = self.max_samples.max(other.max_samples);
+    }
+}
+
+/// The mean noise records of a host and of a source.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Means {
+    host: f32,
+    source: f32,
+}
+
+/// Calls `visit` with the rows and the floors of each source of `rows`, which are sorted by host.
+/// `count_dropped_records` returns the records of a block that `rows` lack.
+pub fn visit_sources<F: AddressFamily>(
+    rows: &[FloodRow<F>],
+    count_dropped_records: impl Fn(u64) -> f32,
+    mut visit: impl FnMut(&[FloodRow<F>], Floors),
+) {
+    let (source_shift, block_shift) = (2 * F::LEVEL_BITS, get_block_shift::<F>());
+    let mut counts = Vec::new();
+    for block in split_by_prefix(rows, block_shift) {
+        let record_samples = estimate_record_samples(block);
+        let mut estimate_mean = |rows: &[FloodRow<F>], shift, size| {
+            counts.clear();
+            if split_by_prefix(rows, 0).nth(MIN_HOST_COUNT - 1).is_some() {
+                counts.extend(
+                    split_by_prefix(rows, shift).map(|it| count_records(it, record_samples)),
+                );
+            }
+            estimate_poisson_mean(&mut counts, size)
+        };
+        let dropped_count = count_dropped_records(block[0].get_host() >> block_shift);
+        let [host, source] = [0, source_shift].map(|shift| {
+            let size = 1 << (block_shift - shift);
+            estimate_mean(block, shift, size) + dropped_count / size as f32
+        });
+        let block_means = Means { host, source };
+        let mut cached = (block_means, compute_floors::<F>(block_means, record_samples));
+        for zone in split_by_prefix(block, source_shift + RANGE_BITS) {
+            let mut zone_means = block_means;
+            if zone.len() >= MIN_HOST_COUNT {
+                let [zone_host, zone_source] = [0, source_shift].map(|shift| {
+                    estimate_mean(zone, shift, 1 << (source_shift + RANGE_BITS - shift))
+                });
+                zone_means = Means { host: host.max(zone_host), source: source.max(zone_source) };
+            }
+            for rows in split_by_prefix(zone, source_shift) {
+                let mut means = zone_means;
+                if rows.len() >= MIN_HOST_COUNT {
+                    let varying_bits = rows[0].get_host() ^ rows[rows.len() - 1].get_host();
+                    let size = (varying_bits as usize + 1).next_power_of_two().max(MIN_RANGE_SIZE);
+                    means.host = means.host.max(estimate_mean(rows, 0, size));
+                }
+                if cached.0 != means {
+                    cached = (means, compute_floors::<F>(means, record_samples));
+                }
+                visit(rows, cached.1);
+            }
+        }
+    }
+}
+
+fn count_records<F: AddressFamily>(rows: &[FloodRow<F>], record_samples: f32) -> f32 {
+    super::row::sum_samples(rows) / record_samples
+}
+
+/// Returns the usual samples of the hosts in `block` that have a single small record. It is above 1
+/// if a spoofer sends several packets from each address.
+fn estimate_record_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> f32 {
+    let singles = split_by_prefix(block, 0).filter_map(|rows| match rows {
+        [row] if row.samples <= MAX_SPOOFED_RECORD_SAMPLES => Some(row.samples),
+        _ => None,
+    });
+    let (count, sum) = singles.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
+    if count < MIN_HOST_COUNT { 1.0 } else { (sum / count as f32).round().max(1.0) }
+}
+
+/// Returns an upper estimate of the mean of `size` Poisson variables, of which `counts` are not 0.
+/// A real sender adds to it no more than a single spoofed record does.
+fn estimate_poisson_mean(counts: &mut [f32], size: usize) -> f32 {
+    let hit_fraction = counts.len().saturating_sub(1) as f32 / size as f32;
+    let mean = if hit_fraction < 0.75 {
+        -(-hit_fraction).ln_1p()
+    } else {
+        counts.sort_unstable_by(f32::total_cmp);
+        let [lower_quartile, median] = [1, 2].map(|quarter| counts[counts.len() * quarter / 4]);
+        // Poisson counts are close to their mean, so widely differing ones belong to real senders.
+        let is_poisson = lower_quartile >= median - 3.0 * median.sqrt();
+        if is_poisson { median + 1.0 } else { 1.0 }
+    };
+    mean + 2.0 * (mean / size as f32).sqrt()
+}
+
+fn compute_floors<F: AddressFamily>(means: Means, record_samples: f32) -> Floors {
+    let subnet_mean = means.host * (1 << F::LEVEL_BITS) as f32;
+    let [host, subnet, source] = [means.host, subnet_mean, means.source]
+        .map(|mean| compute_poisson_quantile(mean.into(), FALSE_VOTE_PROBABILITY) as f32);
+    Floors { host, subnet, source, record_samples }
+}

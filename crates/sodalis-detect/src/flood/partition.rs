@@ -1,0 +1,101 @@
+//! The state of the senders in some source blocks. Partitions are processed in parallel.
+
+use foldhash::HashSet;
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Family, Level, Parallelism, Prefix};
+
+use super::contacts::Contacts;
+use super::destinations::Surges;
+use super::row::{FloodRow, split_by_prefix};
+use super::senders::Senders;
+use super::table::FloodTable;
+use super::usual_rates::{LearningContext, UsualRates};
+use super::votes::{HeldVotes, NewVotes};
+use crate::address::{AddressFamily, RangeSet};
+use crate::settings::Rules;
+
+/// A prime, so that sources with a regular stride load the partitions evenly.
+pub const PARTITION_COUNT: usize = 127;
+
+/// An IPv4 /16 or an IPv6 /24 is in one partition, because no rule relates hosts beyond those.
+#[inline(always)]
+pub fn get_partition_index<F: AddressFamily>(host: u64) -> usize {
+    (host >> if F::FAMILY == Family::Ipv4 { 16 } else { 40 }) as usize % PARTITION_COUNT
+}
+
+/// What the senders of one epoch are judged by.
+pub struct EpochContext<'a, F: AddressFamily> {
+    pub epoch: Epoch,
+    pub rules: &'a Rules,
+    pub surges: &'a Surges,
+    pub contacts: &'a Contacts,
+    pub excluded_hosts: &'a RangeSet<F::Host>,
+    pub parallelism: Parallelism,
+}
+
+impl<F: AddressFamily> EpochContext<'_, F> {
+    /// Returns whether `host` is reserved or allowlisted.
+    pub fn is_excluded(&self, host: u64) -> bool {
+        F::Host::try_from(host).is_ok_and(|host| self.excluded_hosts.contains_value(host))
+    }
+}
+
+#[derive(Default)]
+pub struct Partition<F: AddressFamily> {
+    pub table: FloodTable<F>,
+    pub host_rates: UsualRates,
+    /// Of the sources that have several hosts.
+    pub source_rates: UsualRates,
+    pub held_votes: HeldVotes,
+}
+
+impl<F: AddressFamily> Partition<F> {
+    pub fn count_dropped_records(&self, block: u64) -> f32 {
+        self.table.dropped_records.get(&block).copied().unwrap_or(0.0)
+    }
+
+    /// Learns the usual rates of the closed epoch's senders. A reported sender loses its usual rate.
+    pub fn learn_rates(&mut self, context: LearningContext) {
+        let host_level =
+            if F::FAMILY == Family::Ipv4 { Level::V4Slash32 } else { Level::V6Slash64 };
+        let learn_rate = |rates: &mut UsualRates, prefix: Prefix, rows: &[FloodRow<F>]| {
+            let rows = rows.iter().filter(|row| row.is_current());
+            // Most hosts with a single sample never return, and spoofed ones would fill the table.
+            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0 {
+            } else if self.held_votes.contains_prefix(prefix) {
+                rates.forget_prefix(prefix.index);
+            } else {
+                rates.learn_rows(prefix.index, rows, context);
+            }
+        };
+        for rows in split_by_prefix(self.table.sort_rows(), 2 * F::LEVEL_BITS) {
+            for rows in split_by_prefix(rows, 0) {
+                let host = Prefix { level: host_level, index: rows[0].get_host() };
+                learn_rate(&mut self.host_rates, host, rows);
+            }
+            if rows[0].get_host() != rows[rows.len() - 1].get_host() {
+                let source = Prefix { level: F::SOURCE_LEVEL, index: rows[0].get_source() };
+                learn_rate(&mut self.source_rates, source, rows);
+            }
+        }
+    }
+}
+
+/// Returns the votes for the attributed rows of `senders`.
+pub fn vote_on_senders<F: AddressFamily>(senders: &Senders<F>) -> NewVotes {
+    // These hosts stand out from noise only together, so only their source gets a vote.
+    let (mut rows, mut pooled_hosts) = (Vec::new(), HashSet::default());
+    for sender in &senders.senders {
+        for index in sender.rows.clone().filter(|&index| senders.is_attributed[index]) {
+            rows.push(senders.rows[index]);
+            pooled_hosts.extend((!sender.is_host).then(|| senders.rows[index].get_host()));
+        }
+    }
+    rows.sort_by_key(FloodRow::get_host);
+    let mut votes = NewVotes::default();
+    votes.add_rows(&rows, |prefix, rows| {
+        prefix.level <= F::SOURCE_LEVEL
+            || rows.iter().any(|row| row.is_current() && !pooled_hosts.contains(&row.get_host()))
+    });
+    votes
+}

@@ -1,0 +1,180 @@
+//! The unit of evidence against a sender.
+
+use sodalis_sketch::Vector;
+
+use super::buckets::{Span, TICKS_PER_EPOCH, Volume};
+use super::classify::Purpose;
+use super::destinations::{Destination, TrafficKey};
+use crate::address::AddressFamily;
+use crate::count::counter::FamilyObservation;
+use crate::settings::Rules;
+
+/// The time over which a record counts if neither it nor its exporter's settings state a duration.
+/// It is the usual active timeout, and a shorter real one gives the same steady rate.
+const ASSUMED_DURATION_MILLIS: u32 = 60_000;
+
+const IS_INITIAL: u8 = 1;
+const IS_UNUSED: u8 = 2;
+
+/// One record, or several of one host that were folded together.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub struct FloodRow<F: AddressFamily> {
+    host: F::Host,
+    pub destination: F::Address,
+    /// The sampled packets, or the part of them that fits into the flood window.
+    pub samples: f32,
+    pub estimated_packets: f32,
+    pub source_port: u16,
+    pub port: u16,
+    pub packet_bytes: u16,
+    /// The [`Span`] in the epoch of its arrival.
+    ticks: [u16; 2],
+    /// The epochs since its arrival.
+    pub age: u8,
+    /// [`IS_INITIAL`] and [`IS_UNUSED`].
+    flags: u8,
+    /// The vector to whose totals it was added.
+    counted_vector: Option<Vector>,
+    /// The vector that its sender is accused of, given the other rows.
+    pub vector: Vector,
+    pub purpose: Purpose,
+    pub flow_kind: FlowKind,
+}
+
+/// What the ports of a row identify.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FlowKind {
+    Portless,
+    Tcp,
+    Udp,
+    /// The row stands for several flows.
+    Folded,
+}
+
+impl<F: AddressFamily> FloodRow<F> {
+    /// Returns the part of `observation` that is recent enough to count, if it has a vector. The
+    /// warm-up of its feed has ended `warm_epoch_count` epochs before the end of the open epoch.
+    #[inline(always)]
+    pub fn from_observation(
+        observation: &FamilyObservation<F>,
+        warm_epoch_count: u32,
+        rules: &Rules,
+    ) -> Option<Self> {
+        let (vector, purpose) = observation.get_flood_class()?;
+        let assumed_millis = if rules.has_baselines() { ASSUMED_DURATION_MILLIS } else { 0 };
+        let duration_millis = observation.get_duration_millis().unwrap_or(assumed_millis);
+        let convert_millis =
+            |millis: f32| millis * TICKS_PER_EPOCH as f32 / (1000.0 * rules.epoch_seconds as f32);
+        let length = (convert_millis(duration_millis as f32) as u32).max(1);
+        let end = convert_millis(observation.get_end_millis() as f32).floor() as i32;
+        let newest = (TICKS_PER_EPOCH as i32 - end - i32::from(length == 1)).max(0) as u32;
+        let oldest = newest.saturating_add(length).min(rules.bucket_count * TICKS_PER_EPOCH);
+        let counted_length = oldest.checked_sub(newest).filter(|&ticks| ticks > 0)?;
+        let window_epochs = rules.flood_window_epochs.max(1);
+        let sample_epochs = (length / TICKS_PER_EPOCH).max(window_epochs);
+        // A delta that keeps its flow's start time has its true rate from the third export on.
+        let is_initial = oldest > warm_epoch_count.saturating_mul(TICKS_PER_EPOCH)
+            || (observation.predates_exporter() && warm_epoch_count < 3 * rules.bucket_count);
+        Some(Self {
+            host: observation.host,
+            destination: observation.destination,
+            samples: observation.sampled_packets as f32 * window_epochs as f32
+                / sample_epochs as f32,
+            estimated_packets: observation.estimate_packets() as f32
+                * (counted_length as f32 / length as f32),
+            source_port: observation.source_port,
+            port: observation.port,
+            packet_bytes: observation.packet_bytes,
+            ticks: [newest as u16, oldest as u16],
+            age: 0,
+            flags: (u8::from(is_initial) * IS_INITIAL)
+                | (u8::from(observation.has_unused_destination()) * IS_UNUSED),
+            counted_vector: (purpose != Purpose::Lookup).then_some(vector),
+            vector,
+            purpose,
+            flow_kind: observation.get_flow_kind(),
+        })
+    }
+
+    pub fn get_host(&self) -> u64 {
+        { self.host }.into()
+    }
+
+    pub fn get_source(&self) -> u64 {
+        F::get_source(self.get_host())
+    }
+
+    /// Returns whether it arrived in the open epoch.
+    pub fn is_current(&self) -> bool {
+        self.age == 0
+    }
+
+    /// Returns whether it arrived in the open epoch, and began before its feed's warm-up ended.
+    pub fn is_initial(&self) -> bool {
+        self.flags & IS_INITIAL != 0 && self.is_current()
+    }
+
+    pub fn has_unused_destination(&self) -> bool {
+        self.flags & IS_UNUSED != 0
+    }
+
+    pub fn get_span(&self) -> Span {
+        let [newest, oldest] =
+            self.ticks.map(|ticks| u32::from(ticks) + u32::from(self.age) * TICKS_PER_EPOCH);
+        Span { newest, oldest }
+    }
+
+    pub fn get_volume(&self) -> Volume {
+        let packets = self.estimated_packets;
+        Volume { packets, bytes: packets * f32::from(self.packet_bytes) }
+    }
+
+    pub fn get_destination_prefix(&self) -> u64 {
+        F::get_destination_prefix(self.destination)
+    }
+
+    /// Returns the totals to which it was added.
+    pub fn get_key(&self) -> TrafficKey {
+        TrafficKey::new(Destination::Prefix(self.get_destination_prefix()), self.counted_vector)
+    }
+
+    /// The rows of a host are ordered by this.
+    pub fn get_vector_and_destination(&self) -> (Vector, F::Address) {
+        (self.vector, self.destination)
+    }
+
+    /// Adds `other`, which arrived in the same epoch.
+    pub fn fold_row(&mut self, other: &Self) {
+        let volume = self.get_volume() + other.get_volume();
+        self.samples += other.samples;
+        self.estimated_packets = volume.packets;
+        self.packet_bytes = (volume.bytes / volume.packets).round() as u16;
+        self.ticks = [self.ticks[0].min(other.ticks[0]), self.ticks[1].max(other.ticks[1])];
+        if (self.source_port, self.port) != (other.source_port, other.port) {
+            self.flow_kind = FlowKind::Folded;
+        }
+    }
+}
+
+pub fn sum_samples<F: AddressFamily>(rows: &[FloodRow<F>]) -> f32 {
+    rows.iter().map(|row| row.samples).sum()
+}
+
+/// Returns the estimated packets of `rows` in an epoch, on average from the first to the last.
+pub fn compute_mean_packets<'a, F: AddressFamily>(
+    rows: impl IntoIterator<Item = &'a FloodRow<F>>,
+) -> f32 {
+    let mut packets = 0.0;
+    let spans = rows.into_iter().inspect(|row| packets += row.estimated_packets);
+    let span = spans.map(FloodRow::get_span).reduce(Span::extend_to);
+    span.map_or(0.0, |span| packets / span.count_epochs())
+}
+
+/// Splits `rows`, which are sorted by host, by their host without its last `shift` bits.
+pub fn split_by_prefix<F: AddressFamily>(
+    rows: &[FloodRow<F>],
+    shift: u32,
+) -> impl Iterator<Item = &[FloodRow<F>]> + Clone {
+    rows.chunk_by(move |a, b| a.get_host() >> shift == b.get_host() >> shift)
+}

@@ -1,0 +1,354 @@
+//! The flood state of one address family across epochs.
+
+use std::mem;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Kind, Parallelism, Vector};
+
+use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
+use super::attribution::attribute_floods;
+use super::buckets::Volume;
+use super::contacts::Contacts;
+use super::destinations::{
+    Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, Surges, TrafficKey,
+};
+use super::noise::RaisedFloors;
+use super::partition::{
+    EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
+};
+use super::plain;
+use super::row::FloodRow;
+use super::senders::Senders;
+use super::usual_rates::{LearningContext, UsualRates};
+use super::votes::{HeldVotes, NewVotes};
+use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
+use crate::count::counter::FamilyObservation;
+use crate::report::evidence::NoiseFloor;
+use crate::report::output::Output;
+use crate::secret::{NoiseKey, SecretLimit};
+use crate::settings::{Rules, Structure};
+
+/// The memory of one usual rate in a hash table.
+const USUAL_RATE_BYTES: usize = 48;
+
+pub struct FloodTracker<F: AddressFamily> {
+    excluded_hosts: RangeSet<F::Host>,
+    destinations: Destinations,
+    partitions: Vec<Partition<F>>,
+    pub contacts: Contacts,
+    alerts: Alerts,
+    /// The last epoch in which reflectors sent from each UDP port.
+    reflection_ports: HashMap<u16, Epoch>,
+    /// Of the last closed epoch.
+    pub spoofed: SpoofedFloods,
+    last_epoch: Option<Epoch>,
+    /// The surges of `last_epoch`, until [`Self::finish_close`] has handled it.
+    unfinished_surges: Option<Surges>,
+    shrinker: Shrinker,
+    /// The epochs whose votes may lack something that was dropped at the memory limit.
+    incomplete_epoch_count: u32,
+    pub noise_key: NoiseKey,
+    pub parallelism: Parallelism,
+}
+
+/// The state of shrinking the tables, one at a time, whenever their rows reach the limit.
+#[derive(Default)]
+struct Shrinker {
+    row_count: usize,
+    /// The shrinks of the open epoch. They visit the partitions in turn.
+    shrink_count: usize,
+    /// See [`super::table::FloodTable::shrink_rows`].
+    pressure: u32,
+    /// The rows that the current round over all partitions has removed, and those of the epoch.
+    round_removed_count: usize,
+    removed_count: usize,
+    /// As of the start of the round.
+    surges: Surges,
+}
+
+/// What a restart keeps.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SavedTracker {
+    baselines: Vec<(TrafficKey, Volume)>,
+    /// Of the hosts and of the sources in each partition.
+    usual_rates: Vec<[UsualRates; 2]>,
+}
+
+impl<F: AddressFamily> FloodTracker<F> {
+    pub fn new(noise_key: NoiseKey, rules: &Rules) -> Self {
+        Self {
+            excluded_hosts: list_excluded_hosts::<F>(&rules.allowlist),
+            destinations: Destinations::default(),
+            partitions: std::iter::repeat_with(Partition::default).take(PARTITION_COUNT).collect(),
+            contacts: Contacts::default(),
+            alerts: Alerts::default(),
+            reflection_ports: HashMap::default(),
+            spoofed: SpoofedFloods::default(),
+            last_epoch: None,
+            unfinished_surges: None,
+            shrinker: Shrinker::default(),
+            incomplete_epoch_count: 0,
+            noise_key,
+            parallelism: Parallelism::SEQUENTIAL,
+        }
+    }
+
+    pub fn update_rules(&mut self, old_rules: &Rules, rules: &Rules) {
+        if rules.has_baselines() != old_rules.has_baselines() {
+            let (parallelism, last_epoch) = (self.parallelism, self.last_epoch);
+            *self = Self { parallelism, last_epoch, ..Self::new(self.noise_key.clone(), rules) };
+        } else if rules.allowlist != old_rules.allowlist {
+            self.excluded_hosts = list_excluded_hosts::<F>(&rules.allowlist);
+            let is_retained = |host| {
+                F::Host::try_from(host).is_ok_and(|it| !self.excluded_hosts.contains_value(it))
+            };
+            self.partitions.iter_mut().for_each(|it| it.held_votes.retain_hosts::<F>(is_retained));
+        }
+    }
+
+    /// Adds the `observations` of a feed whose warm-up has ended `warm_epoch_count` epochs before the
+    /// end of the open epoch.
+    pub fn add_observations(
+        &mut self,
+        observations: &[FamilyObservation<F>],
+        warm_epoch_count: u32,
+        rules: &Rules,
+    ) {
+        self.finish_close(rules);
+        let max_row_count = self.draw_row_limit(rules);
+        for observation in observations {
+            let Some(row) = FloodRow::<F>::from_observation(observation, warm_epoch_count, rules)
+                .filter(|row| rules.has_baselines() || plain::is_plain_row(row))
+            else {
+                continue;
+            };
+            self.destinations.add_row(row.get_key(), &row, rules);
+            // TCP segments are a flood only if they go to one address.
+            if rules.has_baselines()
+                && !row.has_unused_destination()
+                && !row.purpose.is_established()
+            {
+                self.destinations.add_row(row.get_key().to_region::<F>(), &row, rules);
+            }
+            self.partitions[get_partition_index::<F>(row.get_host())].table.add_row(row);
+            self.shrinker.row_count += 1;
+            while self.shrinker.row_count > max_row_count {
+                self.shrink_next_table(rules);
+            }
+        }
+    }
+
+    /// Ordinary traffic counts towards the limit, so a prober could measure it against a known one.
+    fn draw_row_limit(&self, rules: &Rules) -> usize {
+        let max_count = rules.get_budget_bytes(Structure::FloodRows) / size_of::<FloodRow<F>>();
+        let time = self.last_epoch.map_or(0, |epoch| epoch.0 as u32);
+        self.noise_key.draw_varying_limit(SecretLimit::FloodRows, time, max_count / 4..max_count)
+    }
+
+    #[cold]
+    fn shrink_next_table(&mut self, rules: &Rules) {
+        let epoch = self.last_epoch.map_or(Epoch(0), |last_epoch| last_epoch + 1);
+        let shrinker = &mut self.shrinker;
+        let index = shrinker.shrink_count % PARTITION_COUNT;
+        if index == 0 {
+            shrinker.pressure +=
+                u32::from(mem::take(&mut shrinker.round_removed_count) <= shrinker.row_count / 4);
+            shrinker.surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
+        }
+        let table = &mut self.partitions[index].table;
+        let old_count = table.count_rows();
+        let [seed, ..] =
+            self.noise_key.draw_host_words(epoch.0 as u32, shrinker.shrink_count as u64);
+        let max_dropped_samples = table.shrink_rows(shrinker.pressure, &shrinker.surges, seed);
+        if max_dropped_samples >= rules.get_direct_min_samples() {
+            self.incomplete_epoch_count = rules.flood_window_epochs.max(1);
+        }
+        let removed_count = old_count - table.count_rows();
+        shrinker.row_count -= removed_count;
+        shrinker.round_removed_count += removed_count;
+        shrinker.removed_count += removed_count;
+        shrinker.shrink_count += 1;
+    }
+
+    /// Does the work on the rows so far that would otherwise delay the close of `epoch`.
+    pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
+        self.finish_close(rules);
+        if self.shrinker.pressure > 0 {
+            // The limit is not the cause of this round, so it does not raise the pressure.
+            self.shrinker.round_removed_count = self.shrinker.row_count + 1;
+            (0..PARTITION_COUNT).for_each(|_| self.shrink_next_table(rules));
+            self.shrinker.round_removed_count += self.draw_row_limit(rules);
+        }
+        let surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
+        if !surges.by_key.is_empty() {
+            let parallelism = self.parallelism.limit_to_elements(self.shrinker.row_count);
+            parallelism.map_tasks(self.partitions.iter_mut(), |it| _ = it.table.sort_rows());
+        }
+    }
+
+    /// States that records of the open epoch, or of earlier ones, are lost.
+    pub fn record_loss(&mut self, rules: &Rules) {
+        self.destinations.record_loss(rules);
+    }
+
+    /// Adds the votes and alerts of `epoch` to `output`. Returns the number of entries that were
+    /// dropped at the memory limit.
+    pub fn close_epoch(&mut self, epoch: Epoch, rules: &Rules, output: &mut Output) -> usize {
+        self.finish_close(rules);
+        self.skip_to_epoch(epoch, rules);
+        let is_held = |last_epoch| rules.is_in_flood_window(last_epoch, epoch);
+        self.alerts.retain_epochs(is_held);
+        self.reflection_ports.retain(|_, &mut last_epoch| is_held(last_epoch));
+
+        let surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
+        let new_votes = self.judge_surges(&surges, epoch, rules, output);
+        let held_count: usize =
+            self.partitions.iter().map(|it| it.held_votes.list_votes().len()).sum();
+        let vote_count = held_count + new_votes.iter().map(NewVotes::count_votes).sum::<usize>();
+        let tasks = self.partitions.iter_mut().zip(new_votes);
+        let parallelism = self.parallelism.limit_to_elements(vote_count);
+        for votes in parallelism.map_tasks(tasks, |(partition, mut votes)| {
+            partition.held_votes.update_votes(&mut votes, epoch, rules);
+            partition.held_votes.list_votes().for_each(|&vote| votes.output.add_votes(&[vote]));
+            votes
+        }) {
+            output.merge_output(votes.output);
+            self.reflection_ports.extend(votes.reflection_ports.into_iter().map(|it| (it, epoch)));
+        }
+        output.report.activity.reflection_ports.extend(self.reflection_ports.keys());
+        self.alerts.write_alerts::<F>(rules.epoch_seconds, output);
+        self.unfinished_surges = Some(surges);
+
+        let dropped_key_count = mem::take(&mut self.destinations.dropped_count);
+        output.report.activity.is_incomplete |=
+            dropped_key_count > 0 || self.incomplete_epoch_count > 0;
+        self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
+        dropped_key_count + self.shrinker.removed_count
+    }
+
+    fn skip_to_epoch(&mut self, epoch: Epoch, rules: &Rules) {
+        let elapsed = self.last_epoch.replace(epoch).map_or(1, |last| epoch.0.wrapping_sub(last.0));
+        let skipped_count = u32::try_from(elapsed.wrapping_sub(1)).unwrap_or(u32::MAX);
+        if skipped_count > 0 {
+            self.destinations.skip_epochs(skipped_count, rules);
+            self.partitions.iter_mut().for_each(|it| it.table.skip_epochs(skipped_count, rules));
+        }
+    }
+
+    /// Decides which of `surges` are floods, and returns the votes of each partition.
+    fn judge_surges(
+        &mut self,
+        surges: &Surges,
+        epoch: Epoch,
+        rules: &Rules,
+        output: &mut Output,
+    ) -> Vec<NewVotes> {
+        let Self { contacts, excluded_hosts, partitions, .. } = &*self;
+        let row_count = if surges.by_key.is_empty() { 0 } else { self.shrinker.row_count };
+        let parallelism = self.parallelism.limit_to_elements(row_count);
+        let context = EpochContext { epoch, rules, surges, contacts, excluded_hosts, parallelism };
+        let mut senders = parallelism.map_tasks(partitions.iter(), |partition| {
+            Senders::from_rows(&partition.table.select_rows(surges), partition, &context)
+        });
+        let LargeSurges { flooded, spoofed } =
+            LargeSurges::from_senders(&senders, surges, &self.destinations);
+        let mut attributed = HashMap::default();
+        let votes = if rules.has_baselines() {
+            attributed = attribute_floods(&mut senders, &flooded, &context);
+            parallelism.map_tasks(senders.iter(), vote_on_senders)
+        } else {
+            parallelism.map_tasks(partitions.iter(), |partition| {
+                let rows = partition.table.select_rows(surges);
+                plain::vote_on_rows(&rows, partition, spoofed.get_vectors(), &context)
+            })
+        };
+
+        self.spoofed = spoofed;
+        let unattributed = flooded.iter().filter_map(|&key| Some((key, key.get_vector()?)));
+        for (key, vector) in unattributed {
+            self.record_flood(key, vector, MAX_UNATTRIBUTED_RISE, surges, rules);
+        }
+        for (key, vector) in attributed {
+            if vector.is_reflection() {
+                self.spoofed.remove_key(key);
+            }
+            if surges.by_key[&key].initial_packets.is_some() {
+                self.destinations.reject_warm_up(key);
+            }
+            self.record_flood(key, vector, MAX_ATTRIBUTED_RISE, surges, rules);
+        }
+        let mut raised = RaisedFloors::default();
+        senders.iter().for_each(|senders| raised.merge_floors(senders.raised_floors));
+        let noisy_vectors =
+            self.spoofed.get_vectors().iter_flags().filter(|_| raised.source_count > 0);
+        output.evidence.noise_floors.extend(noisy_vectors.map(|vector| NoiseFloor {
+            kind: Kind::Flood,
+            vector: Some(vector),
+            prefix_count: raised.source_count,
+            max_threshold: raised.max_samples as u64,
+        }));
+        votes
+    }
+
+    fn record_flood(
+        &mut self,
+        key: TrafficKey,
+        vector: Vector,
+        max_rise: f32,
+        surges: &Surges,
+        rules: &Rules,
+    ) {
+        let epoch = self.last_epoch.expect("an epoch is being closed");
+        self.alerts.add_alert(key, vector, surges.by_key[&key], &self.spoofed, epoch);
+        for key in [key, key.to_region::<F>()] {
+            self.destinations.limit_rise(key, max_rise, rules);
+        }
+    }
+
+    /// Does the part of the last close that its report does not depend on: learning from the epoch.
+    pub fn finish_close(&mut self, rules: &Rules) {
+        let (Some(surges), Some(epoch)) = (&self.unfinished_surges.take(), self.last_epoch) else {
+            return;
+        };
+        self.destinations.open_epoch::<F>(rules);
+        self.contacts.open_epoch(rules);
+        let max_count = rules.get_budget_bytes(Structure::UsualRates)
+            / USUAL_RATE_BYTES
+            / (2 * PARTITION_COUNT);
+        let held_count: usize =
+            self.partitions.iter().map(|it| it.held_votes.list_votes().len()).sum();
+        let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
+        for partition in &mut self.partitions {
+            if rules.has_baselines() {
+                partition.learn_rates(LearningContext { epoch, surges, rules, max_count });
+            }
+            partition.table.open_epoch(surges, rules);
+            if held_count > max_held_count
+                && partition.held_votes.enforce_limit(max_held_count / PARTITION_COUNT)
+            {
+                self.incomplete_epoch_count = rules.flood_window_epochs.saturating_sub(1);
+            }
+        }
+        let row_count = self.partitions.iter().map(|it| it.table.count_rows()).sum();
+        self.shrinker = Shrinker { row_count, ..Shrinker::default() };
+    }
+
+    /// Must follow [`Self::finish_close`].
+    pub fn save_state(&self, rules: &Rules) -> SavedTracker {
+        let copy_rates = |it: &Partition<F>| [it.host_rates.clone(), it.source_rates.clone()];
+        SavedTracker {
+            baselines: self.destinations.save_baselines(rules),
+            usual_rates: self.partitions.iter().map(copy_rates).collect(),
+        }
+    }
+
+    pub fn restore_state(&mut self, saved: SavedTracker, rules: &Rules) {
+        self.destinations.restore_baselines(saved.baselines);
+        for (partition, rates) in self.partitions.iter_mut().zip(saved.usual_rates) {
+            [partition.host_rates, partition.source_rates] = rates;
+        }
+        self.record_loss(rules);
+    }
+}

@@ -1,0 +1,101 @@
+//! The rate at which each sender ordinarily sends to the member.
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use sodalis_protocol::Epoch;
+
+use super::buckets::Span;
+use super::destinations::Surges;
+use super::row::{FloodRow, compute_mean_packets};
+use crate::address::AddressFamily;
+use crate::settings::Rules;
+
+/// A usual rate is forgotten this many times more slowly than it is learned: with a time constant
+/// of two days by default. It therefore outlasts a night or an outage.
+const MEMORY_TIME_CONSTANTS: f32 = 576.0;
+/// The time constants for which a new sender learns nothing from a surge. The senders of a daily
+/// rise were there before it, and those of a growing flood come with it.
+const PROBATION_TIME_CONSTANTS: u32 = 2;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct UsualRate {
+    /// The estimated packets of the sender's busy epochs, as of `last_epoch`.
+    packets: f32,
+    /// Both are the low bits of an epoch number.
+    first_epoch: u32,
+    last_epoch: u32,
+    /// Whether all of it is from a warm-up, which may have seen the start of a flood.
+    is_provisional: bool,
+}
+
+impl UsualRate {
+    fn get_packets(&self, epoch: Epoch, rules: &Rules) -> f32 {
+        let age = (epoch.0 as u32).abs_diff(self.last_epoch) as f32;
+        self.packets * (-age / (MEMORY_TIME_CONSTANTS * rules.baseline_epochs as f32)).exp()
+    }
+}
+
+/// The usual rates of prefixes of one length.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct UsualRates(HashMap<u64, UsualRate>);
+
+/// The closed epoch from which rates are learned.
+#[derive(Clone, Copy)]
+pub struct LearningContext<'a> {
+    pub epoch: Epoch,
+    pub surges: &'a Surges,
+    pub rules: &'a Rules,
+    /// The most entries of one [`UsualRates`].
+    pub max_count: usize,
+}
+
+impl UsualRates {
+    /// Returns the usual packets in an epoch of the prefix at `index`, or 0 if it is unknown. If its
+    /// current traffic `is_initial`, what the warm-up has learned does not count.
+    pub fn get_packets(&self, index: u64, is_initial: bool, epoch: Epoch, rules: &Rules) -> f32 {
+        let rate = self.0.get(&index).filter(|rate| !(is_initial && rate.is_provisional));
+        rate.map_or(0.0, |rate| rate.get_packets(epoch, rules))
+    }
+
+    /// Raises the rate of the prefix at `index` towards that of its `rows` of the closed epoch, or to
+    /// that rate at once if they belong to a warm-up.
+    pub fn learn_rows<'a, F: AddressFamily>(
+        &mut self,
+        index: u64,
+        mut rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
+        LearningContext { epoch, surges, rules, max_count }: LearningContext,
+    ) {
+        let Some(span) = rows.clone().map(FloodRow::get_span).reduce(Span::extend_to) else {
+            return;
+        };
+        if self.0.len() >= max_count && !self.0.contains_key(&index) {
+            super::evict_lighter_half(&mut self.0, |rate| rate.get_packets(epoch, rules));
+        }
+        let (packets, now) = (compute_mean_packets(rows.clone()), epoch.0 as u32);
+        let new_rate =
+            UsualRate { packets: 0.0, first_epoch: now, last_epoch: now, is_provisional: true };
+        let rate = self.0.entry(index).or_insert(new_rate);
+        let probation_epochs = PROBATION_TIME_CONSTANTS.saturating_mul(rules.baseline_epochs);
+        let is_surging = |row: &FloodRow<F>| {
+            let key = row.get_key();
+            [key, key.to_region::<F>()].iter().any(|key| surges.by_key.contains_key(key))
+        };
+        let is_initial = rows.clone().any(FloodRow::is_initial);
+        rate.is_provisional &= is_initial;
+        let weight = if is_initial {
+            rate.first_epoch = now.wrapping_sub(probation_epochs);
+            1.0
+        } else if now.wrapping_sub(rate.first_epoch) < probation_epochs && rows.any(is_surging) {
+            0.0
+        } else {
+            (span.count_epochs() / rules.baseline_epochs as f32).min(1.0)
+        };
+        let usual_packets = rate.get_packets(epoch, rules);
+        rate.packets = usual_packets + weight * (packets - usual_packets).max(0.0);
+        rate.last_epoch = now;
+    }
+
+    pub fn forget_prefix(&mut self, index: u64) {
+        self.0.remove(&index);
+    }
+}

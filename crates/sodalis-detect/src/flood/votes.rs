@@ -1,0 +1,182 @@
+//! Turning the rows of floods into votes, and holding each vote for the flood window.
+
+use std::cmp::Reverse;
+
+use foldhash::{HashMap, HashSet};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Attributes, FlagSet, Kind, Level, Measure, Prefix, Vector};
+
+use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
+use crate::address::AddressFamily;
+use crate::report::evidence::SourceEvidence;
+use crate::report::output::{Output, PrefixVote};
+use crate::scan::row::{COUNT_SCALE, SaturatingSet};
+use crate::settings::Rules;
+
+/// The votes that one partition has found in one epoch.
+#[derive(Default)]
+pub struct NewVotes {
+    votes: Vec<PrefixVote>,
+    pub output: Output,
+    /// The UDP source ports of the reported reflectors.
+    pub reflection_ports: HashSet<u16>,
+}
+
+impl NewVotes {
+    pub fn count_votes(&self) -> usize {
+        self.votes.len()
+    }
+
+    /// Votes for the prefixes of the flood's `rows`, which are sorted by host, at every level. A prefix
+    /// needs a row of the open epoch, and `is_reported` must hold for it and its rows.
+    pub fn add_rows<F: AddressFamily>(
+        &mut self,
+        rows: &[FloodRow<F>],
+        mut is_reported: impl FnMut(Prefix, &[FloodRow<F>]) -> bool,
+    ) {
+        for (shift, level) in list_levels::<F>() {
+            for rows in split_by_prefix(rows, shift) {
+                let prefix = Prefix { level, index: rows[0].get_host() >> shift };
+                if rows.iter().any(FloodRow::is_current) && is_reported(prefix, rows) {
+                    let current_rows = rows.iter().filter(|row| row.is_current());
+                    let vectors = current_rows.map(|row| row.vector).collect();
+                    let mut attributes =
+                        Attributes::default().with_kind(Kind::Flood).with_vectors(vectors);
+                    if level.is_source() {
+                        attributes |= self.measure_source(prefix, rows, vectors);
+                    }
+                    let weight = (sum_samples(rows) * COUNT_SCALE as f32) as u64;
+                    self.votes.push(PrefixVote::new(prefix, weight, attributes));
+                }
+            }
+        }
+    }
+
+    /// Returns the measures of the open epoch's `rows` of `source`, and records its evidence.
+    fn measure_source<F: AddressFamily>(
+        &mut self,
+        source: Prefix,
+        rows: &[FloodRow<F>],
+        vectors: FlagSet<Vector>,
+    ) -> Attributes {
+        let mut attributes = Attributes::default();
+        for vector in vectors.iter_flags() {
+            let current_rows = rows.iter().filter(|row| row.is_current() && row.vector == vector);
+            let (mut destinations, mut prefixes) =
+                (SaturatingSet::default(), SaturatingSet::default());
+            let mut ports = SaturatingSet::default();
+            for row in current_rows.clone() {
+                destinations.insert_value(row.destination);
+                prefixes.insert_value(row.get_destination_prefix());
+                if row.flow_kind != FlowKind::Portless {
+                    ports.insert_value(row.port);
+                }
+                if row.flow_kind == FlowKind::Udp && row.vector.is_reflection() {
+                    self.reflection_ports.insert(row.source_port);
+                }
+            }
+            let estimated_packets = estimate_epoch_packets(current_rows);
+            let count =
+                rows.iter().filter(|it| it.vector == vector).map(|it| it.samples).sum::<f32>()
+                    as u64;
+            if Some((count, Reverse(source))) >= self.output.min_evidence_rank {
+                self.output.add_source_evidence(SourceEvidence {
+                    prefix: source.to_network(),
+                    kind: Kind::Flood,
+                    vector: Some(vector),
+                    services: FlagSet::default(),
+                    count,
+                    estimated_packets,
+                    destination_count: destinations.count_values(),
+                    port_count: ports.count_values(),
+                });
+            }
+            attributes = attributes
+                .with_measure(Measure::Packets, estimated_packets)
+                .with_measure(Measure::Destinations, destinations.count_values())
+                .with_measure(Measure::Ports, ports.count_values())
+                .with_measure(Measure::FloodedDestinations, prefixes.count_values());
+        }
+        attributes
+    }
+}
+
+/// Returns the levels from the hosts upwards, each with the bits of a host that follow its prefixes.
+fn list_levels<F: AddressFamily>() -> impl Iterator<Item = (u32, Level)> {
+    (0..).step_by(F::LEVEL_BITS as usize).zip(F::FAMILY.get_levels().iter().rev().copied())
+}
+
+/// Returns the packets of `rows`, divided by the whole epochs from the first to the last.
+fn estimate_epoch_packets<'a, F: AddressFamily>(
+    rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
+) -> u64 {
+    let span = rows.clone().map(FloodRow::get_span).reduce(|span, other| span.extend_to(other));
+    let packets: f64 = rows.map(|row| f64::from(row.estimated_packets)).sum();
+    (packets / span.map_or(1.0, |span| span.count_epochs().floor().into())) as u64
+}
+
+/// The latest vote for each prefix and its epoch, in ascending order of prefix. Members export at
+/// different times, so their votes coincide only if each repeats them.
+#[derive(Default)]
+pub struct HeldVotes(Vec<(PrefixVote, Epoch)>);
+
+impl HeldVotes {
+    pub const VOTE_BYTES: usize = size_of::<(PrefixVote, Epoch)>();
+
+    /// Adds the `new_votes` of `epoch`, and removes the expired ones.
+    pub fn update_votes(&mut self, new_votes: &mut NewVotes, epoch: Epoch, rules: &Rules) {
+        self.0.retain(|&(_, last_epoch)| rules.is_in_flood_window(last_epoch, epoch));
+        self.0.extend(new_votes.votes.drain(..).map(|vote| (vote, epoch)));
+        self.0.sort_by_key(|(vote, _)| vote.prefix);
+        self.0.dedup_by(|later, earlier| {
+            let is_repeated = later.0.prefix == earlier.0.prefix;
+            if is_repeated && later.1 == earlier.1 {
+                earlier.0.attributes |= later.0.attributes;
+                earlier.0.weight = earlier.0.weight.max(later.0.weight);
+            } else if is_repeated {
+                *earlier = *later;
+            }
+            is_repeated
+        });
+    }
+
+    pub fn list_votes(&self) -> impl ExactSizeIterator<Item = &PrefixVote> {
+        self.0.iter().map(|(vote, _)| vote)
+    }
+
+    pub fn contains_prefix(&self, prefix: Prefix) -> bool {
+        self.0.binary_search_by_key(&prefix, |(vote, _)| vote.prefix).is_ok()
+    }
+
+    /// Removes the votes for the hosts that are not `is_retained`, and for the prefixes that only
+    /// those hosts explain.
+    pub fn retain_hosts<F: AddressFamily>(&mut self, is_retained: impl Fn(u64) -> bool) {
+        // Whether each prefix with a vote below it keeps one.
+        let mut has_child = HashMap::<Prefix, bool>::default();
+        for (shift, level) in list_levels::<F>() {
+            self.0.retain(|&(PrefixVote { prefix, .. }, _)| {
+                if prefix.level != level {
+                    return true;
+                }
+                let bounds = [prefix.index << shift, ((prefix.index + 1) << shift) - 1];
+                let is_kept =
+                    has_child.get(&prefix).copied().unwrap_or(bounds.into_iter().any(&is_retained));
+                if let Some(parent) = level.get_parent() {
+                    *has_child.entry(prefix.get_ancestor(parent)).or_default() |= is_kept;
+                }
+                is_kept
+            });
+        }
+    }
+
+    /// Removes the oldest votes until at most `max_count` remain. Returns whether it removed any.
+    pub fn enforce_limit(&mut self, max_count: usize) -> bool {
+        let is_full = self.0.len() > max_count;
+        while self.0.len() > max_count {
+            let oldest_epoch = self.0.iter().map(|&(_, epoch)| epoch).min();
+            self.0.retain(|&(_, epoch)| Some(epoch) != oldest_epoch);
+        }
+        self.0.shrink_to_fit();
+        is_full
+    }
+}
