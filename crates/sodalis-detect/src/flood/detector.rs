@@ -36,7 +36,7 @@ impl FloodDetector {
             ipv4: FloodTracker::new(NoiseKey::generate_key(), rules),
             ipv6: FloodTracker::new(NoiseKey::generate_key(), rules),
             feeds: Feeds::default(),
-            coverage: Coverage::Empty,
+            coverage: Coverage::default(),
         }
     }
 
@@ -63,14 +63,12 @@ impl FloodDetector {
             self.ipv4.add_observations(ipv4, warm_epoch_count, rules);
             self.ipv6.add_observations(ipv6, warm_epoch_count, rules);
         }
-        if counts.has_records && self.coverage == Coverage::Empty {
-            self.coverage = Coverage::Whole;
-        }
+self.coverage.has_records |= counts.has_records;
     }
 
     /// States that the open epoch lacks records.
     pub fn record_loss(&mut self) {
-        self.coverage = Coverage::Partial;
+        self.coverage.has_loss = true;
     }
 
     pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
@@ -81,7 +79,7 @@ impl FloodDetector {
     /// Adds the votes and alerts of `epoch` to `output`. Returns the number of entries that were
     /// dropped at the memory limit.
     pub fn close_epoch(&mut self, epoch: Epoch, rules: &Rules, output: &mut Output) -> usize {
-        let coverage = mem::replace(&mut self.coverage, Coverage::Empty);
+        let coverage = mem::take(&mut self.coverage);
         if self.feeds.close_epoch(epoch, coverage, rules) {
             self.ipv4.record_loss(rules);
             self.ipv6.record_loss(rules);

@@ -24,13 +24,11 @@ pub const MAX_FEED_COUNT: usize = 1 << 16;
 /// The bit of [`FeedRun::feed`] that is set if the records state their sampling interval.
 const HAS_INTERVAL: u64 = 1;
 
-/// How many of an epoch's records a member has received.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Coverage {
-    Empty,
-    /// Some or all are lost.
-    Partial,
-    Whole,
+/// Whether a member has received any of an epoch's records, and whether it has lost any.
+#[derive(Clone, Copy, Default)]
+pub struct Coverage {
+    pub has_records: bool,
+    pub has_loss: bool,
 }
 
 /// Consecutive observations of one feed.
@@ -153,18 +151,17 @@ impl Feeds {
     /// for longer than any exporter waits between two exports.
     pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) -> bool {
         let elapsed_epochs = self.last_epoch.map_or(1, |last| epoch.0.wrapping_sub(last.0));
-        let has_loss = coverage == Coverage::Partial || elapsed_epochs > rules.bucket_count.into();
+        let has_loss = coverage.has_loss || elapsed_epochs > rules.bucket_count.into();
         self.feeds.retain(|_, feed| {
             let silent_epochs = epoch.0.abs_diff(feed.last_epoch.get_or_insert(epoch).0);
             silent_epochs.saturating_mul(rules.epoch_seconds.into()) <= MAX_SILENCE_SECONDS
         });
-        if coverage == Coverage::Empty {
-            return has_loss;
+        if coverage.has_records {
+            self.last_epoch = Some(epoch);
         }
-        self.last_epoch = Some(epoch);
         for feed in self.feeds.values_mut() {
-            let is_counted = feed.age > 0 && !has_loss;
-            feed.age = feed.age.saturating_add(if is_counted { elapsed_epochs as u32 } else { 1 });
+            let added_age = if feed.age > 0 && !has_loss { elapsed_epochs as u32 } else { 1 };
+            feed.age = feed.age.saturating_add(added_age * u32::from(coverage.has_records));
             // The first record of a long flow may be among the lost ones, so its next one is initial.
             if has_loss && feed.age <= rules.bucket_count {
                 feed.warm_age = feed.warm_age.max(feed.age + 1);
