@@ -95,13 +95,11 @@ impl Workload {
             random: StdRng::seed_from_u64(self.seed.rotate_left(32) ^ epoch),
             next_number: epoch * MARKERS_PER_EPOCH,
             member_count,
-            sightings: Vec::new(),
+            first_octet: 11,
+            sightings: self.list_flooders(),
         };
         let at_threshold = create_scan(0, SCAN_THRESHOLD);
         let below_threshold = create_scan(0, SCAN_THRESHOLD - 1);
-        let flood_packet_count = (FLOOD_PACKETS_PER_SECOND * self.epoch_ms / 1000) as u32
-            / crate::ipfix::SAMPLING_INTERVAL;
-        markers.add_source(0, member_count, Behavior::Flood { packet_count: flood_packet_count });
         for member_index in 0..member_count {
             for reporter_count in [1, 2, 2, 3, 3, 3, 3, member_index + 1] {
                 markers.add_source(member_index, reporter_count, at_threshold);
@@ -120,7 +118,6 @@ impl Workload {
             markers.add_source(member_index, 1, at_threshold)[0].port =
                 10_000 + member_index as u16;
             markers.add_source(member_index, 3, create_scan(SCAN_THRESHOLD - 2, 2));
-            markers.add_source(member_index, 3, Behavior::Flood { packet_count: FLOOD_THRESHOLD });
         }
         for behavior in [
             below_threshold,
@@ -144,6 +141,26 @@ impl Workload {
             }
         }
         sightings
+    }
+
+    /// Returns the reported sources of the flood. Every epoch has the same ones, so that a held vote
+    /// adds nothing to a report.
+    fn list_flooders(&self) -> Vec<Sighting> {
+        let member_count = self.members.len();
+        let mut markers = MarkerBuilder {
+            random: StdRng::seed_from_u64(self.seed),
+            next_number: 0,
+            member_count,
+            first_octet: 64,
+            sightings: Vec::new(),
+        };
+        let packet_count = (FLOOD_PACKETS_PER_SECOND * self.epoch_ms / 1000) as u32
+            / crate::ipfix::SAMPLING_INTERVAL;
+        markers.add_source(0, member_count, Behavior::Flood { packet_count });
+        for member_index in 0..member_count {
+            markers.add_source(member_index, 3, Behavior::Flood { packet_count: FLOOD_THRESHOLD });
+        }
+        markers.sightings
     }
 
     /// Returns the probes around the close of `epoch`. Three members see each source. If they do so
@@ -171,6 +188,8 @@ struct MarkerBuilder {
     random: StdRng,
     next_number: u64,
     member_count: usize,
+    /// Of the IPv4 addresses.
+    first_octet: u32,
     sightings: Vec<Sighting>,
 }
 
@@ -186,7 +205,7 @@ impl MarkerBuilder {
         let address = if !is_flood && self.random.random_ratio(1, 3) {
             create_ipv6_address(self.next_number)
         } else {
-            create_ipv4_address(11, self.next_number)
+            create_ipv4_address(self.first_octet, self.next_number)
         };
         self.next_number += 1;
         let others = sample(&mut self.random, self.member_count - 1, reporter_count - 1);

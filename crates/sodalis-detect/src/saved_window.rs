@@ -30,13 +30,6 @@ pub struct SavedWindow {
     pub(crate) floods: Option<SavedFloods>,
 }
 
-impl SavedWindow {
-    /// Returns `false` if the flood rules must start with a warm-up.
-    pub fn has_flood_state(&self) -> bool {
-        self.floods.is_some()
-    }
-}
-
 /// The encodings of the flood state in versions 2 and 3, which a reader must step over.
 type DestinationMap<T> = Vec<((u64, Vector), T)>;
 type FloodsV2 = (

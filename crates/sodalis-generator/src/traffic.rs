@@ -14,16 +14,18 @@ pub(crate) const SCAN_MIN_PROBES: u32 = 5;
 pub(crate) const SCAN_MIN_TARGETS: u32 = 5;
 /// The default rate below which a sender is a bystander of a flood.
 pub(crate) const FLOOD_MIN_SOURCE_PACKETS_PER_SECOND: u32 = 100;
-/// The default flood threshold of a source, in sampled packets.
+/// The default time for which a flood's samples add up, and its votes are held.
+const FLOOD_WINDOW_SECONDS: u32 = 60;
+/// The default flood threshold of a direct source, in sampled packets.
 pub(crate) const FLOOD_MIN_PACKETS: u32 = 10;
 /// The probes and the sampled flood packets from which a source stands out in a spoofed flood.
 const MIN_PROBES_IN_NOISE: u32 = 50;
 const MIN_PACKETS_IN_NOISE: u32 = 100;
 /// The default scan window.
 pub(crate) const SCAN_WINDOW_SECONDS: u32 = 600;
-/// The rate of an attack's private source: twice the default flood threshold of a destination,
-/// and so above every value of its noise.
-const ATTACK_PACKETS_PER_SECOND: u32 = 200_000;
+/// The rate of an attack's private source: four times the default flood threshold of a destination.
+/// Its first record may be spread over two epochs, and one of them still exceeds every noisy threshold.
+const ATTACK_PACKETS_PER_SECOND: u32 = 400_000;
 const ATTACK_DURATION_EPOCHS: u64 = 6;
 /// Keeps a scan of one address's ports below the flood threshold, even in 1-second epochs.
 const MAX_EXTRA_VERTICAL_PROBES: u32 = 8;
@@ -43,8 +45,8 @@ pub struct TrafficParameters {
     pub records_per_second: u64,
     /// The export formats, which the members take in turn.
     pub formats: Vec<Format>,
-    /// Omits long flows and scanners below the threshold, so that no report depends on an earlier
-    /// epoch. Use it where gateways restart or miss epochs.
+    /// Omits long flows and sources below the threshold, and keeps floods constant, so that no report
+    /// depends on an earlier epoch. Use it where gateways restart or miss epochs.
     pub is_stateless: bool,
 }
 
@@ -136,8 +138,8 @@ impl Traffic {
         }
     }
 
-    /// Returns what `member` observes in `epoch` of the site at `rank`. A long flow is observed
-    /// in every epoch over which the flood rule spreads it.
+    /// Returns what `member` observes in `epoch` of the site at `rank`. A flood is observed
+    /// only in the epochs of its exports.
     #[inline]
     pub(crate) fn observe_site(
         &self,
@@ -148,7 +150,7 @@ impl Traffic {
     ) -> Option<Observation> {
         let Cohort { behavior, reach, .. } = population.cohort;
         if let Behavior::Flooder(_) = behavior {
-            epoch = self.get_export_epoch(member, epoch);
+            epoch = self.find_flood_epoch(member, epoch)?;
         }
         let intensity = match reach {
             Reach::Zipf { head } => head * member.visibility / f64::from(rank + 1),
@@ -202,7 +204,9 @@ impl Traffic {
                 let minimum = if is_spoofed { MIN_PACKETS_IN_NOISE } else { FLOOD_MIN_PACKETS };
                 observation.has_record_per_packet =
                     is_spoofed && vector == Vector::Syn && member.active_timeout_epochs == 1;
-                let is_subthreshold = draw(0, 8) == 0;
+                let is_subthreshold = matches!(vector, Vector::Syn | Vector::Icmp)
+                    && !(is_spoofed || self.parameters.is_stateless)
+                    && draw(0, 8) == 0;
                 counts[0] = if is_subthreshold {
                     FLOOD_MIN_PACKETS - 1
                 } else {
@@ -214,22 +218,30 @@ impl Traffic {
         (observation.get_packet_count() > 0).then_some(observation)
     }
 
-    /// Returns the latest epoch, up to `epoch`, in which `member` exports its continuous flows.
-    pub(crate) fn get_export_epoch(&self, member: &Member, epoch: u64) -> u64 {
-        epoch - (epoch - self.parameters.first_epoch) % member.active_timeout_epochs
+    /// Returns the epoch number that determines the floods of `epoch`, if `member` exports any then.
+    pub(crate) fn find_flood_epoch(&self, member: &Member, epoch: u64) -> Option<u64> {
+        (epoch - self.parameters.first_epoch)
+            .is_multiple_of(member.active_timeout_epochs)
+            .then_some(if self.parameters.is_stateless { 0 } else { epoch })
+    }
+
+    /// Returns the epochs with traffic in the flood window of `epoch`, newest first.
+    pub(crate) fn list_flood_window(&self, epoch: u64) -> impl Iterator<Item = u64> {
+        let epoch_count = FLOOD_WINDOW_SECONDS.div_ceil(self.parameters.epoch_seconds);
+        (self.parameters.first_epoch..=epoch).rev().take(epoch_count as usize)
     }
 
     pub(crate) fn is_under_attack(
         &self,
         member: &Member,
         vector: Vector,
-        export_epoch: u64,
+        flood_epoch: u64,
     ) -> bool {
         let scenario = self.parameters.scenario;
         let key = self.attack_key.derive_key(member.index as u64).derive_key(vector as u64);
         (scenario.is_spoofed() && vector == Vector::Syn)
             || key
-                .derive_key(export_epoch / ATTACK_DURATION_EPOCHS)
+                .derive_key(flood_epoch / ATTACK_DURATION_EPOCHS)
                 .draw_bernoulli(scenario.get_attack_probability())
     }
 
@@ -241,14 +253,16 @@ impl Traffic {
         (slice_index, slice_count): (u32, u32),
         output: &mut Vec<FlowRecord>,
     ) {
-        let exports_floods = self.get_export_epoch(member, epoch) == epoch;
+        let flood_epoch = self.find_flood_epoch(member, epoch);
         for population in &self.populations {
             let Cohort { behavior, reach, site_count, is_ipv6 } = population.cohort;
             match (behavior, reach) {
                 (_, Reach::Member(index)) if index != member.index => continue,
-                (Behavior::Flooder(_), _) if !exports_floods => continue,
+                (Behavior::Flooder(_), _) if flood_epoch.is_none() => continue,
                 (Behavior::Flooder(vector), _)
-                    if slice_index == 0 && self.is_under_attack(member, vector, epoch) =>
+                    if slice_index == 0
+                        && flood_epoch
+                            .is_some_and(|it| self.is_under_attack(member, vector, it)) =>
                 {
                     self.append_attack(member, vector, is_ipv6, output);
                 }

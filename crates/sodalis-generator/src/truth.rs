@@ -77,7 +77,8 @@ impl Traffic {
         vote_counts.retain(|_, vote_count| *vote_count >= MIN_REPORTERS);
         let is_released = |&vector: &Vector| {
             has_quorum(members, |member| {
-                self.is_under_attack(member, vector, self.get_export_epoch(member, epoch))
+                (self.list_flood_window(epoch).filter_map(|it| self.find_flood_epoch(member, it)))
+                    .any(|flood_epoch| self.is_under_attack(member, vector, flood_epoch))
             })
         };
         Activity {
@@ -152,10 +153,37 @@ impl SiteEpoch<'_> {
 
     #[inline]
     fn find_report<'a>(&self, member: &'a Member) -> Option<Report<'a>> {
+        if let Behavior::Flooder(_) = self.population.cohort.behavior {
+            // A held vote has the attributes of the last epoch that met the rule.
+            let mut epochs = self.traffic.list_flood_window(self.epoch);
+            let observation =
+                epochs.find_map(|epoch| self.find_flood_observation(member, epoch))?;
+            return Some(Report { member, observation });
+        }
         let observation =
             self.traffic.observe_site(self.population, self.rank, member, self.epoch)?;
         Some(Report { member, observation })
             .filter(|report| self.is_reported(report, [true; MAX_HOST_COUNT]))
+    }
+
+    /// Returns what `member` observes of the site in `epoch`, if its flood window meets the rule then.
+    fn find_flood_observation(&self, member: &Member, epoch: u64) -> Option<Observation> {
+        let observe = |epoch| self.traffic.observe_site(self.population, self.rank, member, epoch);
+        let observation = observe(epoch)?;
+        let (mut sample_count, mut first_epoch) = (0, epoch);
+        for epoch in self.traffic.list_flood_window(epoch) {
+            if let Some(observation) = observe(epoch) {
+                sample_count +=
+                    u64::from(observation.packet_counts[0]) * member.active_timeout_epochs;
+                first_epoch = epoch;
+            }
+        }
+        let seconds = (epoch - first_epoch + member.active_timeout_epochs)
+            * u64::from(self.traffic.parameters.epoch_seconds);
+        let rate = sample_count * u64::from(member.sampling_interval) / seconds;
+        (sample_count >= FLOOD_MIN_PACKETS.into()
+            && rate >= FLOOD_MIN_SOURCE_PACKETS_PER_SECOND.into())
+        .then_some(observation)
     }
 
     /// Returns the released prefixes of `length` bits inside `site`, in ascending order.
@@ -173,12 +201,7 @@ impl SiteEpoch<'_> {
     fn is_reported(&self, report: &Report, host_mask: [bool; MAX_HOST_COUNT]) -> bool {
         let parameters = &self.traffic.parameters;
         if let Behavior::Flooder(_) = self.population.cohort.behavior {
-            let packet_count = report.observation.packet_counts[0] * u32::from(host_mask[0]);
-            let estimated_packets =
-                u64::from(packet_count) * u64::from(report.member.sampling_interval);
-            return packet_count >= FLOOD_MIN_PACKETS
-                && estimated_packets
-                    >= (FLOOD_MIN_SOURCE_PACKETS_PER_SECOND * parameters.epoch_seconds).into();
+            return host_mask[0];
         }
         let window_epochs = SCAN_WINDOW_SECONDS.div_ceil(parameters.epoch_seconds);
         let mut earlier_epochs =

@@ -42,6 +42,7 @@ impl Configuration {
             || new.scan_min_probes > old.scan_min_probes
             || new.scan_min_destinations > old.scan_min_destinations
             || new.vote_lifetime_seconds > old.vote_lifetime_seconds
+            || new.flood_window_seconds > old.flood_window_seconds
             || (new.scan_used_space && !old.scan_used_space)
             || (new.flood_baseline_seconds > 0 && old.flood_baseline_seconds == 0)
             || old.allowlist.iter().any(|entry| !allowlist.contains(entry))

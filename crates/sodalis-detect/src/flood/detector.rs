@@ -63,7 +63,7 @@ impl FloodDetector {
             self.ipv4.add_observations(ipv4, warm_epoch_count, rules);
             self.ipv6.add_observations(ipv6, warm_epoch_count, rules);
         }
-self.coverage.has_records |= counts.has_records;
+        self.coverage.has_records |= counts.has_records;
     }
 
     /// States that the open epoch lacks records.
