@@ -157,8 +157,8 @@ impl Detector {
         if saved != expected {
             return Err(EpochLengthMismatch { saved, expected });
         }
-        self.ipv4.restore_window(window.ipv4, &self.rules);
-        self.ipv6.restore_window(window.ipv6, &self.rules);
+        self.ipv4.restore_window(window.ipv4);
+        self.ipv6.restore_window(window.ipv6);
         self.floods.restore_state(window.floods.unwrap_or_default(), &self.rules);
         self.floods.set_noise_keys([&self.ipv4.noise_key, &self.ipv6.noise_key]);
         Ok(())

@@ -33,14 +33,10 @@ impl NoiseKey {
         (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()
     }
 
-    /// Returns a value of `range` that is the same in every epoch. Ordinary traffic counts towards
-    /// `limit`, and a prober could measure it against a known one.
-    pub fn draw_limit(&self, limit: SecretLimit, range: Range<usize>) -> usize {
-        scale_to_range(self.draw_uniform([u64::MAX, u64::MAX, limit as u64])[0], range)
-    }
 
-    /// Like [`Self::draw_limit`], but two thirds of it are new at each `time`. A prober that can
-    /// reach `limit` with and without the ordinary traffic would cancel a constant.
+    /// Returns a value of `range` for `limit`. Ordinary traffic counts towards it, so a prober could
+    /// measure that against a known one. A third is constant, so that it cannot be averaged out. The rest
+    /// is new at each `time`, because probing with and without the ordinary traffic cancels a constant.
     pub fn draw_varying_limit(&self, limit: SecretLimit, time: u32, range: Range<usize>) -> usize {
         let [[constant, _], [first, second]] = [u64::MAX, time.into()]
             .map(|time| self.draw_uniform([u64::MAX, time, !(limit as u64)]));

@@ -21,6 +21,7 @@ pub struct Findings {
 pub struct Activity {
     pub probed_ports: BTreeSet<String>,
     pub floods: BTreeSet<Flood>,
+    pub reflection_ports: BTreeSet<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +35,7 @@ pub struct Source {
     pub min_members: usize,
     pub kinds: BTreeSet<String>,
     pub hosts: Vec<IpNet>,
+    pub host_roles: Vec<BTreeSet<String>>,
     pub services: BTreeSet<String>,
     pub vectors: BTreeSet<String>,
     pub min_packets: u64,
@@ -45,16 +47,22 @@ pub struct Source {
 impl Activity {
     fn list_names(&self) -> BTreeSet<String> {
         let floods = self.floods.iter().map(|flood| format!("{} flood", flood.vector));
-        self.probed_ports.iter().cloned().chain(floods).collect()
+        let ports = self.reflection_ports.iter().map(|port| format!("reflection from port {port}"));
+        self.probed_ports.iter().cloned().chain(floods).chain(ports).collect()
     }
 }
 
 impl Source {
+    fn list_hosts(&self) -> impl Iterator<Item = (&IpNet, &BTreeSet<String>)> {
+        self.hosts.iter().zip(&self.host_roles)
+    }
+
     /// Returns whether `self` has the band of `expected`, and no detail that `expected` lacks.
     fn is_reduction_of(&self, expected: &Self) -> bool {
         self.min_members == expected.min_members
             && self.kinds.is_subset(&expected.kinds)
-            && self.hosts.iter().all(|host| expected.hosts.contains(host))
+            && self.hosts.len() == self.host_roles.len()
+            && self.list_hosts().all(|host| expected.list_hosts().any(|other| other == host))
             && self.services.is_subset(&expected.services)
             && self.vectors.is_subset(&expected.vectors)
             && self.min_packets <= expected.min_packets
@@ -139,8 +147,10 @@ mod tests {
     use super::*;
 
     fn create_findings(prefix: &str, hosts: &[&str]) -> Findings {
+        let host_roles = vec![BTreeSet::new(); hosts.len()];
         let hosts = hosts.iter().map(|host| host.parse().unwrap()).collect();
-        let source = Source { prefix: prefix.parse().unwrap(), hosts, ..Source::default() };
+        let source =
+            Source { prefix: prefix.parse().unwrap(), hosts, host_roles, ..Source::default() };
         Findings { sources: vec![source], ..Findings::default() }
     }
 

@@ -53,6 +53,18 @@ impl Vector {
         ["syn", "dns", "ntp", "icmp", "fragment"][self as usize]
     }
 
+    pub fn is_direct(self) -> bool {
+        matches!(self, Self::Syn | Self::Icmp)
+    }
+
+    pub fn get_reflection_port(self) -> Option<u16> {
+        match self {
+            Self::Dns => Some(53),
+            Self::Ntp => Some(123),
+            _ => None,
+        }
+    }
+
     /// Returns one packet of this vector to the server at which `member` receives it.
     pub fn create_record(self, source: IpAddr, member: &Member) -> FlowRecord {
         let victim = member.addresses.get_server_address(source.is_ipv6(), self as u32);

@@ -204,7 +204,7 @@ impl Traffic {
                 let minimum = if is_spoofed { MIN_PACKETS_IN_NOISE } else { FLOOD_MIN_PACKETS };
                 observation.has_record_per_packet =
                     is_spoofed && vector == Vector::Syn && member.active_timeout_epochs == 1;
-                let is_subthreshold = matches!(vector, Vector::Syn | Vector::Icmp)
+                let is_subthreshold = vector.is_direct()
                     && !(is_spoofed || self.parameters.is_stateless)
                     && draw(0, 8) == 0;
                 counts[0] = if is_subthreshold {

@@ -86,6 +86,11 @@ impl Traffic {
                 .into_keys()
                 .map(|(protocol, port)| format!("{protocol}/{port}"))
                 .collect(),
+            reflection_ports: Vector::ALL
+                .into_iter()
+                .filter(is_released)
+                .filter_map(Vector::get_reflection_port)
+                .collect(),
             floods: Vector::ALL
                 .into_iter()
                 .filter(is_released)
@@ -252,7 +257,13 @@ fn create_source(
     let count_packets = |report: &Report| u64::from(report.observation.get_packet_count());
     let get_spread_level =
         |get_value: &dyn Fn(&Report) -> u64| get_level(reports, 2, MAX_SPREAD_LEVEL, get_value);
+    let role = match site.behavior {
+        Behavior::Flooder(vector) if vector.is_direct() => "flooder",
+        Behavior::Flooder(_) => "reflector",
+        _ => "scanner",
+    };
     let mut source = Source {
+        host_roles: vec![[role.into()].into(); hosts.len()],
         prefix: site.prefix,
         min_members: get_band(reports.len(), contributor_count),
         hosts,

@@ -217,7 +217,7 @@ fn select_floods(groups: HashMap<GroupKey, Group>, scope: Scope) -> HashMap<Grou
     // One attack often uses many kinds of reflector, so their loads add up.
     let mut reflected_loads = HashMap::<u128, f32>::default();
     let mut candidates = Vec::new();
-    for (key @ (target, vector, shape), group) in groups {
+    for (key @ (target, _, shape), group) in groups {
         let Group { is_flooded, innocent_count, uncertain, certain: mut suspects } = group;
         let needs_certainty = innocent_count.saturating_mul(MAX_SUSPECTS_PER_INNOCENT)
             >= suspects.count + uncertain.count;

@@ -105,7 +105,7 @@ fn classify_tcp(record: &FlowRecord, (source_port, port): (u16, u16)) -> (Vector
         RST => (Vector::AckRst, Purpose::Control),
         CONTROL_FLAGS if flags & URG != 0 => (Vector::Tcp, Purpose::Control),
         1.. if flags & ACK == 0 => (Vector::Tcp, Purpose::Control),
-        _ if is_from_server || flags & SYN != 0 => (Vector::Tcp, Purpose::Connection),
+        _ if flags & SYN != 0 => (Vector::Tcp, Purpose::Connection),
         ACK | RST_ACK => (Vector::AckRst, Purpose::Segment),
         // This includes a record without flags, because some exporters do not meter them.
         _ => (Vector::Tcp, Purpose::Segment),

@@ -103,7 +103,7 @@ impl<F: AddressFamily> Senders<F> {
         for row in &*rows {
             *match (row.purpose, row.vector) {
                 (Purpose::Connection, _) => &mut connections,
-                (_, Vector::Syn) => &mut syns,
+                (_, Vector::Syn | Vector::SynAck) => &mut syns,
                 (Purpose::Segment, Vector::Tcp) => &mut others,
                 (Purpose::Segment, _) if row.packet_bytes > MAX_EMPTY_SEGMENT_BYTES => {
                     &mut payloads

@@ -2,6 +2,7 @@
 //!
 //! The more legitimate traffic shares a shape, the more senders and traffic it takes.
 
+use sodalis_flow::protocol::TCP;
 use sodalis_sketch::Vector;
 
 use super::classify::Purpose;
@@ -10,6 +11,7 @@ use super::partition::EpochContext;
 use super::row::{FloodRow, FlowKind, compute_mean_packets, sum_samples};
 use super::senders::Sender;
 use crate::address::AddressFamily;
+use crate::count::classify::is_server_port;
 
 /// The factor by which a sender exceeds its usual rate to be *new*, and the same for a shape of which
 /// legitimate senders have much traffic.
@@ -111,7 +113,11 @@ struct Flows {
 
 impl Flows {
     fn from_rows<F: AddressFamily>(rows: &[FloodRow<F>]) -> Self {
-        let rows = rows.iter().filter(|row| matches!(row.flow_kind, FlowKind::Tcp | FlowKind::Udp));
+        let rows = rows.iter().filter(|row| match row.flow_kind {
+            // A server has a flow for each client behind a NAT address.
+            FlowKind::Tcp => !is_server_port(TCP, row.source_port),
+            kind => kind == FlowKind::Udp,
+        });
         let samples: f32 = rows.clone().map(|row| row.samples).sum();
         let mut flows =
             Vec::from_iter(rows.map(|row| (row.source_port, row.port, row.destination)));

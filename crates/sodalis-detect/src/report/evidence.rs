@@ -37,12 +37,12 @@ impl Evidence {
         })
     }
 
-    /// Records the raised `zones` of the rule of `vector`, which is `None` for the scan rule.
-    pub(crate) fn add_noise_floor(&mut self, vector: Option<Vector>, zones: RaisedZones) {
+    /// Records the raised `zones` of a scan rule.
+    pub(crate) fn add_noise_floor(&mut self, zones: RaisedZones) {
         if zones.source_count > 0 {
             self.noise_floors.push(NoiseFloor {
-                kind: if vector.is_some() { Kind::Flood } else { Kind::Scan },
-                vector,
+                kind: Kind::Scan,
+                vector: None,
                 prefix_count: zones.source_count,
                 max_threshold: zones.max_floor.div_ceil(COUNT_SCALE),
             });
@@ -63,8 +63,8 @@ pub struct SourceEvidence {
     pub kind: Kind,
     pub vector: Option<Vector>,
     pub services: FlagSet<Service>,
-    /// The count that reached the threshold: sampled flood packets in the epoch, or a lower bound
-    /// on the probes in the window.
+    /// The count that reached the threshold: sampled flood packets in the flood window, or a lower
+    /// bound on the probes in the scan window.
     pub count: u64,
     pub estimated_packets: u64,
     /// Distinct destination addresses, saturating at 16.
@@ -73,7 +73,7 @@ pub struct SourceEvidence {
     pub port_count: u64,
 }
 
-/// A /24 or /48 of the member that one vector flooded.
+/// A /24 or /48 of the member that one vector flooded, or a /16 or /32 under carpet bombing.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct FloodedDestination {
     pub prefix: IpNet,

@@ -1,7 +1,7 @@
 //! The unit of per-source state, and the distinct values among several rows.
 
 use serde::{Deserialize, Serialize};
-use sodalis_flow::protocol::{ICMP, TCP, UDP};
+use sodalis_flow::protocol::{TCP, UDP};
 use sodalis_sketch::{FlagSet, Service};
 
 use crate::address::AddressFamily;

@@ -197,11 +197,12 @@ impl<F: AddressFamily> Tracker<F> {
             last_evicted_epoch: self.last_evicted_epoch,
             entries: Window::save_entries(&self.windows, self.last_epoch.unwrap_or(Epoch(0))),
             used_space: self.used_space.save_hosts(),
+            floods: (),
             noise_key: self.noise_key.clone(),
         }
     }
 
-    pub fn restore_window(&mut self, saved: SavedFamily<F>, rules: &Rules) {
+    pub fn restore_window(&mut self, saved: SavedFamily<F>) {
         Window::restore_entries(
             &mut self.windows,
             saved.entries,

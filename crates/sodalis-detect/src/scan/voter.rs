@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use sodalis_sketch::{Attributes, FlagSet, Kind, Measure, Prefix, Vector};
+use sodalis_sketch::{Attributes, Kind, Measure, Prefix};
 
 use crate::address::AddressFamily;
 use crate::report::evidence::SourceEvidence;
 use crate::report::output::{Output, PrefixVote};
 use crate::scan::noise::{Depth, Tally};
-use crate::scan::row::{COUNT_SCALE, Row, SaturatingSet, Spread};
+use crate::scan::row::{COUNT_SCALE, Row, Spread};
 
 /// The number of sources below the threshold from which traffic is taken to be spoofed, even if it
 /// is too sparse to raise a floor.
@@ -79,8 +79,6 @@ struct Ancestor {
 
 /// Applies one threshold to the tallies of one rule, which arrive in ascending order of host.
 pub struct Voter<F> {
-    /// `None` for the scan rule.
-    vector: Option<Vector>,
     threshold: u64,
     votes: Vec<PrefixVote>,
     light_source_count: u64,
@@ -93,11 +91,10 @@ pub struct Voter<F> {
 
 impl<F: AddressFamily> Voter<F> {
     /// `dropped_source_count` sources were too light to be kept.
-    pub fn new(vector: Option<Vector>, threshold: u64, dropped_source_count: u64) -> Self {
+    pub fn new(threshold: u64, dropped_source_count: u64) -> Self {
         let levels = F::FAMILY.get_levels().iter().take_while(|level| !level.is_source());
         let open_ancestors = levels.map(|&level| Ancestor::new(Prefix { level, index: 0 }));
         Self {
-            vector,
             threshold,
             votes: Vec::new(),
             light_source_count: dropped_source_count,
@@ -133,8 +130,7 @@ impl<F: AddressFamily> Voter<F> {
             }
             let attributes = self.describe_source(source, total, group, rows, output);
             self.votes.push(PrefixVote::new(source, total.count, attributes));
-            let rule_attributes = (Attributes::default().with_kinds(attributes.get_kinds()))
-                .with_vectors(attributes.get_vectors());
+            let rule_attributes = Attributes::default().with_kind(Kind::Scan);
             for (level, shift, depth) in
                 [(subnet_level, F::LEVEL_BITS, Depth::Subnet), (host_level, 0, Depth::Host)]
             {
@@ -214,24 +210,15 @@ impl<F: AddressFamily> Voter<F> {
         output: &mut Output,
     ) -> Attributes {
         let (mut spread, mut estimated_packets) = (Spread::default(), 0);
-        let mut flooded_prefixes = SaturatingSet::default();
         for tally in group.list_tallies() {
             let rows = &rows[tally.get_row_range()];
             for row in rows {
                 spread.add_row(row);
                 estimated_packets += u64::from(row.estimated_packets);
-                if self.vector.is_some() {
-                    flooded_prefixes.insert_value(row.get_destination_prefix());
-                }
             }
-            if self.vector.is_none() {
-                output.add_probes(rows);
-            }
+            output.add_probes(rows);
         }
-        let (kind, services) = match self.vector {
-            None => (Kind::Scan, spread.services),
-            Some(_) => (Kind::Flood, FlagSet::default()),
-        };
+        let (kind, services) = (Kind::Scan, spread.services);
         let (destination_count, port_count) =
             (spread.destinations.count_values(), spread.ports.count_values());
         let count = total.count / COUNT_SCALE;
@@ -239,7 +226,7 @@ impl<F: AddressFamily> Voter<F> {
             output.add_source_evidence(SourceEvidence {
                 prefix: source.to_network(),
                 kind,
-                vector: self.vector,
+                vector: None,
                 services,
                 count,
                 estimated_packets,
@@ -249,12 +236,10 @@ impl<F: AddressFamily> Voter<F> {
         }
         Attributes::default()
             .with_kind(kind)
-            .with_vectors(self.vector.into_iter().collect())
             .with_services(services)
             .with_measure(Measure::Packets, estimated_packets)
             .with_measure(Measure::Destinations, destination_count)
             .with_measure(Measure::Ports, port_count)
-            .with_measure(Measure::FloodedDestinations, flooded_prefixes.count_values())
     }
 }
 

@@ -33,7 +33,7 @@ fn run_epoch(
     tracker.add_counts(&counter.take_counts().ipv4, rules);
     tracker.prepare_close(epoch, rules);
     let is_prepared = tracker.open_epoch.scan_outcome.is_some();
-    tracker.close_epoch(epoch, Coverage::Whole, rules, &mut Output::default());
+    tracker.close_epoch(epoch, SpoofedFloods::default(), rules, &mut Output::default());
     is_prepared
 }
 

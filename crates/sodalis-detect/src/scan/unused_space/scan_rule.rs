@@ -157,7 +157,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             });
         output.merge_output(total.output);
         total.epoch_zones.merge_zones(total.window_zones);
-        output.evidence.add_noise_floor(None, total.epoch_zones);
+        output.evidence.add_noise_floor(total.epoch_zones);
         let windows = partitions.into_iter().map(|partition| partition.window).collect();
         let noise_record_count = total.noise_record_count.max(total.window_zones.record_count);
         ClosedWindow {
@@ -393,7 +393,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         task: &mut TaskOutput,
     ) -> (Vec<PrefixVote>, Window<F>) {
         let threshold = self.get_threshold();
-        let create_voter = || Voter::new(None, threshold, table.dropped_source_count);
+        let create_voter = || Voter::new(threshold, table.dropped_source_count);
         let (mut epoch_voter, mut window_voter) = (create_voter(), create_voter());
         let max_noise_count = self.max_entry_count / PROVISIONAL_DIVISOR;
         let added_count = table.count_rows().min(max_noise_count / F::PARTITION_COUNT);

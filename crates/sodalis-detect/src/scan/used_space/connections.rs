@@ -113,7 +113,8 @@ impl<F: AddressFamily> Connection<F> {
             is_withheld_idle: false,
         };
         // Without a duration, nothing shows that a timeout has ended the record.
-        let is_untimed = login.observation.duration_millis == 0 && connection.is_short();
+        let is_untimed =
+            { login.observation }.get_duration_millis().unwrap_or(0) == 0 && connection.is_short();
         connection.has_whole_record =
             login.has_start() && login.has_ack() && (login.has_end() || is_untimed);
         connection

@@ -371,7 +371,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.evicted_rows.add_row(row);
         if self.evicted_rows.count_rows() >= max_row_count {
             for detail in [Detail::Ports, Detail::Spread, Detail::Counts] {
-                self.evicted_rows.fold_rows(detail, 1, |_| true);
+                self.evicted_rows.fold_rows(detail, 1);
                 self.has_lost_detail |= detail != Detail::Ports;
                 if self.evicted_rows.count_rows() <= max_row_count / 2 {
                     return;
@@ -509,7 +509,7 @@ impl<F: AddressFamily> UsedSpace<F> {
             }
         }
         table.sort_rows();
-        let mut voter = Voter::new(None, COUNT_SCALE, 0);
+        let mut voter = Voter::new(COUNT_SCALE, 0);
         table.visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
         output.add_votes(&voter.finish_votes());
         output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail);

@@ -58,7 +58,7 @@ impl<F: AddressFamily> Table<F> {
                     || index == 0
                     || get_port(&row) != get_port(&rows[retained_count - 1])
                 {
-                    has_port_rows |= !adds_spread && !starts_group;
+                    has_port_rows |= !adds_spread && index > 0;
                     rows[retained_count] = row;
                     retained_count += 1;
                 } else {

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 
 use crate::address::AddressFamily;
 use crate::scan::noise::{MIN_NOISE_RECORD_COUNT, Noise, RaisedZones, Tally, get_block};
-use crate::scan::row::{COUNT_SCALE, Row, Spread, sum_counts};
+use crate::scan::row::{COUNT_SCALE, Row, sum_counts};
 use crate::scan::sorting::{merge_rows, push_row, sort_rows, take_group};
 use crate::scan::unused_space::source_index::SourceIndex;
 pub use folding::Detail;
@@ -33,7 +33,7 @@ pub struct Table<F: AddressFamily> {
     dropped_noise: HashMap<u64, Noise>,
     /// The sources that were removed for their low counts.
     pub dropped_source_count: u64,
-    /// Whether rows were folded beyond what preserves their [`Spread`].
+    /// Whether rows were folded beyond what preserves their [`Spread`](crate::scan::row::Spread).
     pub has_lost_spread: bool,
     /// Whether a row may stand for records to several targets.
     pub has_folded_rows: bool,
