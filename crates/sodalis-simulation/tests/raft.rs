@@ -58,7 +58,8 @@ fn proposal_survives_the_loss_of_the_leader_within_half_a_second() {
     for voter_count in [3, 5] {
         check_group(voter_count, 0, async |group, leader| {
             group.machines[leader].cut_power();
-            assert!(measure_proposal(group, (leader + 1) % voter_count).await < ONE_SECOND / 2);
+            let duration = measure_proposal(group, (leader + 1) % voter_count).await;
+            assert!(duration < ONE_SECOND / 2, "voter_count={voter_count}: {duration:?}");
         });
     }
 }
