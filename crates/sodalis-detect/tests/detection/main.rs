@@ -1,12 +1,10 @@
 //! The detection rules, through the public API.
 
-mod active_timeouts;
 mod allowlist;
 mod attribution;
 mod baselines;
 mod carpet_bombing;
 mod corrected_exports;
-mod fixed_limit_leaks;
 mod flood_rule;
 mod flood_traffic;
 mod fragments;

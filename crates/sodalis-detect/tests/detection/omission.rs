@@ -32,15 +32,15 @@ fn omittable_records_are_no_evidence() {
                     }));
                 }
                 counter.add_records(&records);
-                // Only the sources of the sample of TCP records remain.
+                // Only the sources of the sample of TCP records remain, as hosts and as contacts.
                 let is_sampled = |record: &&FlowRecord| {
                     protocol == TCP && OmittedRecords::is_sampled(record.dst_port.unwrap(), bytes)
                 };
-                let expected = size_of::<u32>() * records.iter().filter(is_sampled).count();
+                let expected = 2 * size_of::<u32>() * records.iter().filter(is_sampled).count();
                 assert_eq!(counter.take_counts().get_byte_count(), expected, "{:?}", records[0]);
             }
         }
     }
-    // TCP with ACK, except a bare SYN-ACK, from the low ports; QUIC; and the two small DNS answers.
-    assert_eq!(omittable_count, (128 - 8) * 1024 * 3 + 2 * (3 + 2));
+    // TCP with ACK, except a bare SYN-ACK or RST-ACK, from the low ports; and QUIC.
+    assert_eq!(omittable_count, (128 - 16) * 1024 * 3 + 2 * 3);
 }

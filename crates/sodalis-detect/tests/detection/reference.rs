@@ -202,7 +202,7 @@ fn arbitrary_counts_do_not_panic() {
         let mut draw_bytes = |length| -> Vec<u8> {
             (0..length).map(|_| *[0, 0x2a, 0xff, rng.random()].choose(&mut rng).unwrap()).collect()
         };
-        let lists = [24, 26, 4, 5, 40, 42, 8, 5, 52].map(|size| draw_bytes(size * 3000));
+        let lists = [31, 33, 4, 4, 47, 49, 8, 4, 16].map(|size| draw_bytes(size * 3000));
         let encoded = postcard::to_stdvec(&(lists, [0u8, 0, 0, 1]));
         let counts: Counts = postcard::from_bytes(&encoded.unwrap()).unwrap();
         let mut member = Member::with_memory_limit(4);

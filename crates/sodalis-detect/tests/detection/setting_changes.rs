@@ -15,8 +15,6 @@ use crate::traffic::*;
 
 /// The index of the version's first epoch. The warm-up and the first window have ended before it.
 const CHANGE_INDEX: u64 = 40;
-/// The members learn of the version one epoch before the first flood.
-const PENDING_EPOCH_COUNT: u64 = 3;
 const EPOCH_COUNT: u64 = CHANGE_INDEX + 16;
 
 /// Returns the settings before the change, and other values for each. A new setting must be added here.
@@ -36,6 +34,8 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         flood_baseline_seconds: 0,
         flood_noise_packets_per_second: 0,
         flood_min_source_packets_per_second: 0,
+flood_window_seconds: 0,
+flood_min_bits_per_second: 4_000_000,
         vote_lifetime_seconds: 0,
         vote_repeat_percent: 25,
         allowlist: Vec::new(),
@@ -50,6 +50,8 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         flood_baseline_seconds: 3600,
         flood_noise_packets_per_second: 40_000,
         flood_min_source_packets_per_second: 5_000,
+flood_window_seconds: 120,
+flood_min_bits_per_second: 0,
         vote_lifetime_seconds: 60,
         vote_repeat_percent: 50,
         allowlist: vec![parse_prefix("45.0.0.0/15"), parse_prefix("46.1.0.0/16")],
@@ -112,9 +114,7 @@ fn create_records(index: u64) -> Vec<FlowRecord> {
 fn run_member(before: &DetectionSettings, after: &DetectionSettings) -> Vec<BTreeSet<String>> {
     let mut member = Member::new(before, &create_settings());
     let run_epoch = |index| {
-        if index == CHANGE_INDEX - PENDING_EPOCH_COUNT {
-            member.detector.add_pending_settings(after, &create_settings());
-        } else if index == CHANGE_INDEX {
+        if index == CHANGE_INDEX {
             member.detector.update_settings(after, &create_settings());
         }
         list_hosts(&run_records(&mut member, create_records(index))).into_iter().collect()
@@ -153,7 +153,9 @@ fn each_changed_detection_setting_gives_exact_or_marked_votes() {
     let check_setting = |key: &String| {
         // With a lifetime, the votes of the old rules are repeated in the version's first epochs.
         let vote_lifetime_seconds = if key.starts_with("vote_") { 20 } else { 0 };
-        let base = DetectionSettings { vote_lifetime_seconds, ..base.clone() };
+        // So are they with a flood window.
+        let flood_window_seconds = if key.starts_with("flood_") && key != "flood_window_seconds" { 10 } else { 60 };
+        let base = DetectionSettings { vote_lifetime_seconds, flood_window_seconds, ..base.clone() };
         let base_table = toml::Table::try_from(&base).unwrap();
         let (mut is_covered, mut errors) = (false, Vec::new());
         for alternative in &alternatives {
