@@ -42,6 +42,11 @@ pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
     fn get_destination_prefix(address: Self::Address) -> u64;
 
 
+    /// Returns the XOR of the bytes of `address`. It is injective within an IPv4 /24.
+    fn fold_address(address: Self::Address) -> u8 {
+        bytemuck::bytes_of(&address).iter().fold(0, |folded, byte| folded ^ byte)
+    }
+
     /// Returns `None` if `address` belongs to the other family.
     fn from_ip_address(address: IpAddr) -> Option<Self::Address>;
 

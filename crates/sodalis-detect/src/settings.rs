@@ -167,13 +167,13 @@ pub(crate) struct Rules {
     pub flood_window_epochs: u32,
     /// The epochs, the open one included, to which a record can add packets.
     pub bucket_count: u32,
+    /// The consortium's threshold, for an epoch. A member raises its packets and bytes together.
+    pub lowest_flood_threshold: Volume,
     pub vote_lifetime_epochs: u32,
     pub vote_repeat_percent: u32,
     pub allowlist: Vec<IpNet>,
     memory_limit_bytes: usize,
     flood_min_packets_per_second: u64,
-    /// The consortium's threshold in bytes over that in packets. A member raises both together.
-    flood_bytes_per_packet: f32,
     overrides: Vec<DestinationOverride>,
 }
 
@@ -210,10 +210,10 @@ impl Rules {
                 .div_ceil(epoch_seconds)
                 .min(u8::MAX.into()),
             bucket_count: MAX_PACKET_AGE_SECONDS.div_ceil(epoch_seconds).max(2),
-            flood_bytes_per_packet: match consortium.flood_min_bits_per_second {
-                0 => f32::INFINITY,
-                bits => bits as f32 / 8.0 / min_rate as f32,
-            },
+            lowest_flood_threshold: Volume {
+                packets: min_rate as f32,
+                bytes: match consortium.flood_min_bits_per_second { 0 => f32::INFINITY, bits => bits as f32 / 8.0 },
+            } * epoch_seconds as f32,
             vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
             allowlist: allowlist.copied().map(canonicalize_prefix).collect(),
@@ -249,11 +249,6 @@ impl Rules {
         }
     }
 
-    /// Returns the lowest value of [`Self::get_flood_threshold`].
-    pub fn get_lowest_flood_threshold(&self) -> Volume {
-        let rates = self.overrides.iter().map(|entry| entry.flood_min_packets_per_second);
-        self.convert_to_threshold(rates.fold(self.flood_min_packets_per_second, u64::min))
-    }
 
     /// Returns the excess in an epoch at which `destination` is flooded. An override applies to every
     /// prefix that it overlaps, and to a region only if it covers all of it.
@@ -267,13 +262,10 @@ impl Rules {
         let rate = (self.overrides.iter().filter(is_matching))
             .max_by_key(|entry| (entry.prefix.prefix_len(), entry.flood_min_packets_per_second))
             .map_or(self.flood_min_packets_per_second, |entry| entry.flood_min_packets_per_second);
-        self.convert_to_threshold(rate)
+        let (packets, lowest) = (rate as f32 * self.epoch_seconds as f32, self.lowest_flood_threshold);
+ Volume { packets, bytes: lowest.bytes * (packets / lowest.packets) }
     }
 
-    fn convert_to_threshold(&self, packets_per_second: u64) -> Volume {
-        let packets = packets_per_second as f32 * self.epoch_seconds as f32;
-        Volume { packets, bytes: packets * self.flood_bytes_per_packet }
-    }
 
     pub fn get_max_row_count<F: AddressFamily>(&self) -> usize {
         self.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>()

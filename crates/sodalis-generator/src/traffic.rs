@@ -26,6 +26,8 @@ pub(crate) const SCAN_WINDOW_SECONDS: u32 = 600;
 /// The rate of an attack's private source: four times the default flood threshold of a destination.
 /// Its first record may be spread over two epochs, and one of them still exceeds every noisy threshold.
 const ATTACK_PACKETS_PER_SECOND: u32 = 400_000;
+/// The time after which no record belongs to a warm-up, even if faults have prolonged that.
+const MAX_WARM_UP_SECONDS: u64 = 240;
 const ATTACK_DURATION_EPOCHS: u64 = 6;
 /// Keeps a scan of one address's ports below the flood threshold, even in 1-second epochs.
 const MAX_EXTRA_VERTICAL_PROBES: u32 = 8;
@@ -204,8 +206,10 @@ impl Traffic {
                 let minimum = if is_spoofed { MIN_PACKETS_IN_NOISE } else { FLOOD_MIN_PACKETS };
                 observation.has_record_per_packet =
                     is_spoofed && vector == Vector::Syn && member.active_timeout_epochs == 1;
+                // A warm-up would learn such a sender as ordinary.
+                let seconds = epoch.saturating_sub(self.parameters.first_epoch) * u64::from(self.parameters.epoch_seconds);
                 let is_subthreshold = vector.is_direct()
-                    && !(is_spoofed || self.parameters.is_stateless)
+                    && !is_spoofed && seconds >= MAX_WARM_UP_SECONDS
                     && draw(0, 8) == 0;
                 counts[0] = if is_subthreshold {
                     FLOOD_MIN_PACKETS - 1

@@ -137,7 +137,7 @@ fn create_parameters(
 
 #[test]
 fn light_traffic_equals_ground_truth_in_every_format() {
-    let findings = check_epochs(create_parameters(Scenario::Light, 10, 1_000), 7);
+    let findings = check_epochs(create_parameters(Scenario::Light, 10, 1_000), 32);
     for kind in ["scan", "flood"] {
         for length in [24, 48] {
             let is_example = |source: &sodalis_generator::Source| {

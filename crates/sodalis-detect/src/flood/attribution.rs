@@ -7,7 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Volume};
 use super::classify::{Purpose, is_peer_port, is_stream_port};
-use super::destinations::{Surge, TrafficKey};
+use super::destinations::{Surge, Surges, TrafficKey};
 use super::partition::EpochContext;
 use super::row::FloodRow;
 use super::senders::Senders;
@@ -23,9 +23,6 @@ const MIN_REFLECTOR_COUNT: u32 = 64;
 const MIN_STREAM_PORT_REFLECTOR_COUNT: u32 = 256;
 /// The sources with one port below the ephemeral range from which none of them is blocked.
 const MIN_POSSIBLE_REFLECTOR_COUNT: u32 = 16;
-/// The senders of answers that a carpet bombing needs. A few victims of spoofed floods elsewhere
-/// scatter their answers over a region too.
-const MIN_REGION_ANSWER_SENDER_COUNT: u32 = 64;
 
 /// The size of a target. Traffic that floods a smaller target does not count for a larger one, so
 /// that the senders to its other addresses are spared.
@@ -49,10 +46,14 @@ impl Scope {
         if self == Self::Region { row.get_key().to_region::<F>() } else { row.get_key() }
     }
 
-    fn is_main_target(self, target: u128, surge: Surge) -> bool {
-        match surge.main_address {
-            Some(address) => self == Self::Address && address == target,
-            None => self == Self::Prefix,
+
+    /// Returns whether the flood of the prefix of `row` is aimed at this target: at the addresses that
+    /// surge, or without any at the whole prefix.
+    fn is_flood_target<F: AddressFamily>(self, row: &FloodRow<F>, surges: &Surges) -> bool {
+        match self {
+            Self::Address => surges.by_key.contains_key(&row.get_address_key()),
+            Self::Prefix => !surges.targeted.contains(&row.get_key()),
+            Self::Region => false,
         }
     }
 
@@ -120,15 +121,16 @@ pub fn attribute_floods<F: AddressFamily>(
             group.uncertain.merge_suspects(&part.uncertain);
             group.certain.merge_suspects(&part.certain);
         }
-        let floods = select_floods(groups, scope);
+        let floods = select_floods(groups);
         for (senders, (_, suspects)) in partitions.iter_mut().zip(surveys) {
             for Suspect { key, rows, is_certain } in suspects {
                 if floods.get(&key).is_some_and(|&needs_certainty| is_certain || !needs_certainty) {
-                    for row in &senders.rows[rows.clone()] {
-                        let vector = attributed.entry(scope.get_key(row)).or_insert(row.vector);
-                        *vector = row.vector.max(*vector);
+                    for index in rows {
+ let row = &senders.rows[index];
+ if std::mem::replace(&mut senders.is_attributed[index], true) { continue; }
+                        let vector = attributed.entry(scope.get_key(row)).or_insert(row.get_reported_vector());
+                        *vector = row.get_reported_vector().max(*vector);
                     }
-                    senders.is_attributed[rows].fill(true);
                 }
             }
         }
@@ -173,7 +175,7 @@ fn find_groups<F: AddressFamily>(
                     let Group { uncertain, certain, is_flooded, .. } =
                         groups.entry(key).or_default();
                     *is_flooded |= flooded_keys.contains(&first.get_key())
-                        && surge.is_some_and(|surge| scope.is_main_target(target, surge));
+                        && scope.is_flood_target(first, context.surges);
                     let group = if is_certain { certain } else { uncertain };
                     group.count += 1;
                     add_load(&mut group.load, &rows, shape, scope, context);
@@ -213,7 +215,7 @@ fn add_load<F: AddressFamily>(
 }
 
 /// Returns the groups that are floods, each with whether only its certain suspects take part.
-fn select_floods(groups: HashMap<GroupKey, Group>, scope: Scope) -> HashMap<GroupKey, bool> {
+fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
     // One attack often uses many kinds of reflector, so their loads add up.
     let mut reflected_loads = HashMap::<u128, f32>::default();
     let mut candidates = Vec::new();
@@ -224,11 +226,7 @@ fn select_floods(groups: HashMap<GroupKey, Group>, scope: Scope) -> HashMap<Grou
         if !needs_certainty {
             suspects.merge_suspects(&uncertain);
         }
-        let min_sender_count = match (scope, shape) {
-            (Scope::Region, Shape::Answers) => MIN_REGION_ANSWER_SENDER_COUNT,
-            _ => shape.get_requirements().min_sender_count,
-        };
-        if suspects.count < min_sender_count {
+        if suspects.count < shape.get_requirements().min_sender_count {
             continue;
         }
         let peak = suspects.load.find_peak();

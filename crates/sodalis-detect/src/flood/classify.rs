@@ -1,5 +1,7 @@
 //! The flood vector of a single flow record, and the legitimate traffic that it could be instead.
 
+use std::ops::RangeInclusive;
+
 use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{ICMP, ICMPV6, TCP, UDP};
 use sodalis_sketch::Vector;
@@ -11,6 +13,7 @@ use crate::count::classify::{
 
 const URG: u8 = 0x20;
 const GRE: u8 = 47;
+const STEAM_PORTS: RangeInclusive<u16> = 27_015..=27_050;
 /// Ordinary DNS answers are shorter than this.
 const MIN_AMPLIFIED_DNS_BYTES: u16 = 512;
 /// The ordinary answers of the other amplification protocols are far shorter than this.
@@ -54,9 +57,6 @@ impl Purpose {
         Self::Session,
     ];
 
-    pub fn is_established(self) -> bool {
-        matches!(self, Self::Segment | Self::Connection)
-    }
 }
 
 /// Returns the mean length of the packets of `record`, or 0 if it has no byte count.
@@ -124,6 +124,8 @@ fn classify_udp((source_port, port): (u16, u16), packet_bytes: u16) -> (Vector, 
         None if is_reflector_port(source_port) && port != source_port => {
             (Vector::UdpReflection, Purpose::Answer)
         }
+        // Game servers are a common target, so only the traffic from them is excused.
+        _ if STEAM_PORTS.contains(&port) && !is_peer_port(source_port) => (Vector::Udp, Purpose::Datagram),
         _ if [source_port, port].into_iter().any(|it| is_stream_port(it) || is_peer_port(it)) => {
             (Vector::Udp, Purpose::Session)
         }
@@ -171,7 +173,7 @@ fn is_reflector_port(port: u16) -> bool {
 #[inline]
 pub fn is_stream_port(port: u16) -> bool {
     matches!(port, 500 | 1194 | 1701 | 2152 | 3478..=3481 | 4500 | 4789 | 6081 | 8801..=8810)
-        || matches!(port, 19_302..=19_309 | 27_015..=27_050 | 51_820)
+        || matches!(port, 19_302..=19_309 | 51_820) || STEAM_PORTS.contains(&port)
 }
 
 /// Returns whether many legitimate peers or game clients all send from UDP `port`.

@@ -7,6 +7,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Prefix, Vector};
 
 use super::buckets::{Buckets, Volume};
+use super::classify::Purpose;
 use super::row::FloodRow;
 use crate::address::AddressFamily;
 use crate::secret::NoiseKey;
@@ -14,6 +15,12 @@ use crate::settings::{Rules, Structure};
 
 /// The excess over the baseline, in thresholds, from which a prefix's senders are examined.
 const MIN_PREFIX_SURGE: f32 = 1.0 / 12.0;
+/// The same from which an address is a target of its prefix's flood.
+const MIN_ADDRESS_SURGE: f32 = 1.0 / 2.0;
+/// The traffic of a prefix, in thresholds, from which its addresses are counted too.
+const MIN_BUSY_PREFIX: f32 = 1.0 / 8.0;
+/// The largest part of itself by which a baseline falls in one time constant, so that it outlasts a pause.
+const MAX_FALL: f32 = 1.0 / 4.0;
 /// The most by which a baseline rises in one time constant, in thresholds, while a flood has
 /// reported sources. A lasting change of legitimate traffic must become ordinary in the end.
 pub const MAX_ATTRIBUTED_RISE: f32 = 1.0 / 64.0;
@@ -26,12 +33,15 @@ const MIN_BASELINE: f32 = 0.01;
 /// The noise on a threshold is cut off at this many standard deviations, and at this factor.
 const MAX_NOISE_DEVIATIONS: f64 = 4.0;
 const MIN_NOISE_FACTOR: f32 = 0.25;
+const VECTOR_MASK: u64 = 0x3f;
 /// The memory of one key with epochs of 10 s.
 const KEY_BYTES: usize = 384;
 
 /// The leading bits of a /24 or /48, or of a *region*: a /16 or /32.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Destination {
+    /// A prefix, and [`AddressFamily::fold_address`] of one of its addresses.
+    Address(u64, u8),
     Prefix(u64),
     Region(u64),
 }
@@ -39,7 +49,7 @@ pub enum Destination {
 impl Destination {
     pub fn to_network<F: AddressFamily>(self) -> IpNet {
         let (index, shift) = match self {
-            Self::Prefix(index) => (index, 0),
+            Self::Address(index, _) | Self::Prefix(index) => (index, 0),
             Self::Region(index) => (index << F::REGION_BITS, F::REGION_BITS as u8),
         };
         let first = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
@@ -54,27 +64,31 @@ pub struct TrafficKey(u64);
 impl TrafficKey {
     #[inline(always)]
     pub fn new(destination: Destination, vector: Option<Vector>) -> Self {
-        let bits = match destination {
-            Destination::Prefix(index) => index << 1,
-            Destination::Region(index) => index << 1 | 1,
+        let (index, tag) = match destination {
+            Destination::Address(prefix, address) => (prefix << u8::BITS | u64::from(address), 0),
+            Destination::Prefix(index) => (index, 1),
+            Destination::Region(index) => (index, 2),
         };
-        Self(bits << u8::BITS | vector.map_or(u8::MAX.into(), |it| it.get_index() as u64))
+        Self(index << 8 | tag << 6 | vector.map_or(VECTOR_MASK, |it| it.get_index() as u64))
     }
 
     pub fn get_destination(self) -> Destination {
-        let bits = self.0 >> u8::BITS;
-        if bits & 1 == 0 { Destination::Prefix(bits >> 1) } else { Destination::Region(bits >> 1) }
+        match (self.0 >> 8, self.0 >> 6 & 3) {
+            (index, 0) => Destination::Address(index >> u8::BITS, index as u8),
+            (index, 1) => Destination::Prefix(index),
+            (index, _) => Destination::Region(index),
+        }
     }
 
     pub fn get_vector(self) -> Option<Vector> {
-        Vector::ALL.get(usize::from(self.0 as u8)).copied()
+        Vector::ALL.get((self.0 & VECTOR_MASK) as usize).copied()
     }
 
     /// Returns the key of the same vector for the region of the destination.
     #[inline(always)]
     pub fn to_region<F: AddressFamily>(self) -> Self {
         match self.get_destination() {
-            Destination::Prefix(index) => {
+            Destination::Address(index, _) | Destination::Prefix(index) => {
                 Self::new(Destination::Region(index >> F::REGION_BITS), self.get_vector())
             }
             Destination::Region(_) => self,
@@ -89,8 +103,6 @@ pub struct Surge {
     /// The destination's flood threshold, times `noise_factor`.
     pub threshold: Volume,
     pub noise_factor: f32,
-    /// The address of a prefix that gets much more of the traffic than all others together.
-    pub main_address: Option<u128>,
     /// The packets of the traffic in a warm-up, if they reach the threshold by themselves.
     pub initial_packets: Option<f32>,
     /// Whether the traffic in a warm-up is taken to be ordinary.
@@ -101,6 +113,8 @@ pub struct Surge {
 #[derive(Default)]
 pub struct Surges {
     pub by_key: HashMap<TrafficKey, Surge>,
+    /// The prefixes and vectors in which an address surges.
+    pub targeted: HashSet<TrafficKey>,
     prefixes: HashSet<u64>,
     regions: HashSet<u64>,
 }
@@ -120,8 +134,9 @@ struct Traffic {
     buckets: Buckets,
     /// The moving average of the complete buckets.
     baseline: Volume,
-    /// The state of a Boyer-Moore majority vote on the open epoch's packets: an address and its lead.
-    majority: (u128, f32),
+    /// Of the records that arrived in the open epoch.
+    samples: f32,
+    packets: f32,
     warm_up: Option<Box<WarmUp>>,
     /// A limit on the baseline's rise, and the epochs until the flood's last bucket is complete.
     rise_limit: Option<(f32, u32)>,
@@ -161,9 +176,26 @@ pub struct Destinations {
 }
 
 impl Destinations {
-    /// Adds `row` to the totals of `key`.
+    /// Adds `row` to the totals of its prefix, and where a rule needs them, of its address and region.
     #[inline(always)]
-    pub fn add_row<F: AddressFamily>(&mut self, key: TrafficKey, row: &FloodRow<F>, rules: &Rules) {
+    pub fn add_row<F: AddressFamily>(&mut self, row: &FloodRow<F>, rules: &Rules) {
+        let prefix_packets = self.add_to_key(row.get_key(), row, rules);
+        if !rules.has_baselines() {
+            return;
+        }
+        if !row.has_unused_destination() {
+            self.add_to_key(row.get_key().to_region::<F>(), row, rules);
+        }
+        if matches!(row.purpose, Purpose::Control | Purpose::Amplified)
+            && prefix_packets >= MIN_BUSY_PREFIX * rules.lowest_flood_threshold.packets
+        {
+            self.add_to_key(row.get_address_key(), row, rules);
+        }
+    }
+
+    /// Returns the packets of the baseline of `key`, or those of the open epoch if they are more.
+    #[inline(always)]
+    fn add_to_key<F: AddressFamily>(&mut self, key: TrafficKey, row: &FloodRow<F>, rules: &Rules) -> f32 {
         if self.traffic.len() * KEY_BYTES >= rules.get_budget_bytes(Structure::Destinations)
             && !self.traffic.contains_key(&key)
         {
@@ -171,17 +203,15 @@ impl Destinations {
         }
         let traffic = self.traffic.entry(key).or_default();
         traffic.buckets.add_volume(row.get_volume(), row.get_span(), true);
-        let (address, packets) = ({ row.destination }.into(), row.estimated_packets);
-        let (leader, lead) = &mut traffic.majority;
-        *lead += if *leader == address { packets } else { -packets };
-        *leader = if *lead < 0.0 { address } else { *leader };
-        *lead = lead.abs();
+        traffic.samples += row.samples;
+        traffic.packets += row.estimated_packets;
         if row.is_initial() {
             let create_warm_up =
                 || WarmUp { added: Some(Volume::ZERO), ..WarmUp::default() }.into();
             let warm_up = traffic.warm_up.get_or_insert_with(create_warm_up);
             warm_up.buckets.add_volume(row.get_volume(), row.get_span(), true);
         }
+ traffic.packets.max(traffic.baseline.packets)
     }
 
     #[cold]
@@ -214,8 +244,9 @@ impl Destinations {
         rules: &Rules,
     ) -> Surges {
         let mut surges = Surges::default();
-        let lowest_threshold = rules.get_lowest_flood_threshold() * MIN_NOISE_FACTOR;
-        for (&key, traffic) in &self.traffic {
+        let lowest_threshold = rules.lowest_flood_threshold * MIN_NOISE_FACTOR;
+        let has_samples = |(_, it): &(_, &Traffic)| it.samples >= rules.get_direct_min_samples();
+for (&key, traffic) in self.traffic.iter().filter(has_samples) {
             let peak = traffic.buckets.find_peak();
             let warm_up = traffic.warm_up.as_deref();
             let initial_packets = warm_up.map_or(0.0, |it| it.buckets.find_peak().packets);
@@ -231,9 +262,12 @@ impl Destinations {
             let noise_factor = (1.0 + noise as f32 / nominal.packets).max(MIN_NOISE_FACTOR);
             let threshold = nominal * noise_factor;
             let excess = peak - traffic.baseline - traffic.compute_initial_rise(key, nominal);
-            let is_prefix_vector = key.get_vector().is_some() && key != key.to_region::<F>();
-            let min_fraction =
-                if is_prefix_vector && rules.has_baselines() { MIN_PREFIX_SURGE } else { 1.0 };
+            let is_prefix_vector = key.get_vector().is_some() && matches!(destination, Destination::Prefix(_));
+            let min_fraction = match destination {
+                Destination::Address(..) => MIN_ADDRESS_SURGE,
+                _ if is_prefix_vector && rules.has_baselines() => MIN_PREFIX_SURGE,
+                _ => 1.0,
+            };
             let initial_packets =
                 Some(initial_packets).filter(|&it| is_prefix_vector && it >= threshold.packets);
             if excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
@@ -251,6 +285,7 @@ impl Destinations {
             };
             surges.by_key.insert(key, surge);
             match destination {
+                Destination::Address(index, _) => surges.targeted.insert(TrafficKey::new(Destination::Prefix(index), key.get_vector())),
                 Destination::Prefix(index) => surges.prefixes.insert(index),
                 Destination::Region(index) => surges.regions.insert(index),
             };
@@ -289,9 +324,8 @@ impl Destinations {
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
             let max_rise = threshold * traffic.rise_limit.map_or(f32::INFINITY, |limit| limit.0);
             for bucket in traffic.buckets.open_epoch(bucket_count) {
-                let min_change = if can_fall { f32::NEG_INFINITY } else { 0.0 };
-                let limit_change = |change: f32, max_rise| change.min(max_rise).max(min_change);
-                let change = (bucket - traffic.baseline).combine_with(max_rise, limit_change);
+                let min_change = traffic.baseline * if can_fall { -MAX_FALL } else { 0.0 };
+                let change = (bucket - traffic.baseline).combine_with(max_rise, f32::min).combine_with(min_change, f32::max);
                 traffic.baseline += change * weight;
             }
             traffic.warm_up.take_if(|warm_up| {
@@ -307,7 +341,7 @@ impl Destinations {
     }
 
     pub fn save_baselines(&self, rules: &Rules) -> Vec<(TrafficKey, Volume)> {
-        let threshold = rules.get_lowest_flood_threshold();
+        let threshold = rules.lowest_flood_threshold;
         let baselines = self.traffic.iter().map(|(&key, traffic)| (key, traffic.baseline));
         baselines.filter(|(_, it)| it.get_fraction_of(threshold) >= MIN_BASELINE).collect()
     }

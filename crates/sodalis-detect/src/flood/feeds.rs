@@ -156,7 +156,7 @@ impl Feeds {
             let silent_epochs = epoch.0.abs_diff(feed.last_epoch.get_or_insert(epoch).0);
             silent_epochs.saturating_mul(rules.epoch_seconds.into()) <= MAX_SILENCE_SECONDS
         });
-        if coverage.has_records {
+        if coverage.has_records || coverage.has_loss {
             self.last_epoch = Some(epoch);
         }
         for feed in self.feeds.values_mut() {

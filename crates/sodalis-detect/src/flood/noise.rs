@@ -4,9 +4,9 @@
 //! range are Poisson distributed. The mean is estimated from the prefix's neighbours in its source, in
 //! its *zone* of 16 sources, and in its *block* of 256 sources. The highest estimate applies.
 
-use super::row::{FloodRow, FlowKind, split_by_prefix};
+use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
-use crate::scan::noise::compute_poisson_quantile;
+use crate::scan::noise::{SOURCES_PER_BLOCK, compute_poisson_quantile};
 
 /// The probability that spoofing gives one host a member's vote. If all of IPv4 is spoofed at each of
 /// 400 members, three of them then vote for the same host in one window of 1,000.
@@ -128,33 +128,36 @@ pub fn visit_sources<F: AddressFamily>(
     }
 }
 
+/// Returns the independent draws of a source address that `rows` would take.
 fn count_records<F: AddressFamily>(rows: &[FloodRow<F>], record_samples: f32) -> f32 {
-    super::row::sum_samples(rows) / record_samples
+    match record_samples {
+        1.0 => sum_samples(rows),
+        _ => rows.iter().map(|row| (row.samples / MAX_SPOOFED_RECORD_SAMPLES).max(1.0)).sum(),
+    }
 }
 
-/// Returns the usual samples of the hosts in `block` that have a single small record. It is above 1
-/// if a spoofer sends several packets from each address.
+/// Returns the usual samples of the small records in `block`. It is above 1 if a spoofer sends several
+/// packets from each address.
 fn estimate_record_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> f32 {
-    let singles = split_by_prefix(block, 0).filter_map(|rows| match rows {
-        [row] if row.samples <= MAX_SPOOFED_RECORD_SAMPLES => Some(row.samples),
-        _ => None,
-    });
-    let (count, sum) = singles.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
+    let small = block.iter().map(|row| row.samples).filter(|&it| it <= MAX_SPOOFED_RECORD_SAMPLES);
+    let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
     if count < MIN_HOST_COUNT { 1.0 } else { (sum / count as f32).round().max(1.0) }
 }
 
 /// Returns an upper estimate of the mean of `size` Poisson variables, of which `counts` are not 0.
 /// A real sender adds to it no more than a single spoofed record does.
 fn estimate_poisson_mean(counts: &mut [f32], size: usize) -> f32 {
-    let hit_fraction = counts.len().saturating_sub(1) as f32 / size as f32;
-    let mean = if hit_fraction < 0.75 {
-        -(-hit_fraction).ln_1p()
+    // A tool may leave out the first and the last address of its range.
+    let mean = if size - counts.len() > 2 {
+        // P(X = 0) = exp(-mean).
+        -(-(counts.len() as f32) / (size - 2) as f32).ln_1p()
     } else {
         counts.sort_unstable_by(f32::total_cmp);
-        let [lower_quartile, median] = [1, 2].map(|quarter| counts[counts.len() * quarter / 4]);
-        // Poisson counts are close to their mean, so widely differing ones belong to real senders.
-        let is_poisson = lower_quartile >= median - 3.0 * median.sqrt();
-        if is_poisson { median + 1.0 } else { 1.0 }
+        let [lower, median, upper] = [1, 2, 3].map(|quarter| counts[counts.len() * quarter / 4]);
+        // Poisson counts have an interquartile range of 1.35 standard deviations. Counts that differ
+        // much more belong to real senders.
+        let max_range = 1.35 * median.sqrt() * (1.0 + 12.0 / (size as f32).sqrt()) + 2.0;
+        if upper - lower <= max_range || size > SOURCES_PER_BLOCK { median + 1.0 } else { 0.5 }
     };
     mean + 2.0 * (mean / size as f32).sqrt()
 }

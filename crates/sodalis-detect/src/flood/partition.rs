@@ -4,6 +4,7 @@ use foldhash::HashSet;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Family, Level, Parallelism, Prefix};
 
+use super::classify::Purpose;
 use super::contacts::Contacts;
 use super::destinations::Surges;
 use super::row::{FloodRow, split_by_prefix};
@@ -60,9 +61,13 @@ impl<F: AddressFamily> Partition<F> {
             if F::FAMILY == Family::Ipv4 { Level::V4Slash32 } else { Level::V6Slash64 };
         let learn_rate = |rates: &mut UsualRates, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
-            // Most hosts with a single sample never return, and spoofed ones would fill the table.
-            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0 {
-            } else if self.held_votes.contains_prefix(prefix) {
+            // Most hosts with a single sample never return. Only a server's are worth an entry, because
+            // two of them could make it a reflector.
+            let is_reply = |row: &FloodRow<F>| matches!(row.purpose, Purpose::Amplified | Purpose::Answer);
+            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0 && !rows.clone().any(is_reply) {
+                return;
+            }
+if self.held_votes.contains_prefix(prefix) {
                 rates.forget_prefix(prefix.index);
             } else {
                 rates.learn_rows(prefix.index, rows, context);

@@ -89,13 +89,15 @@ pub fn vote_on_rows<F: AddressFamily>(
     votes
 }
 
-/// Returns whether the `rows` of one host are UDP that repeats a few ports.
+/// Returns whether the `rows` of one host are UDP that repeats a few ports, or uses only RTP's even ones.
 fn is_stream<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
     if rows[0].vector != Vector::Udp || rows.iter().any(|row| row.flow_kind == FlowKind::Folded) {
         return false;
     }
     let mut ports = SaturatingSet::default();
     rows.iter().for_each(|row| _ = ports.insert_value(row.port));
-    !ports.is_saturated()
-        && sum_samples(rows) > ports.count_values() as f32 * MAX_SAMPLES_PER_RANDOM_PORT
+    match ports.is_saturated() {
+        true => rows.iter().all(|row| row.port % 2 == 0),
+        false => sum_samples(rows) > ports.count_values() as f32 * MAX_SAMPLES_PER_RANDOM_PORT,
+    }
 }

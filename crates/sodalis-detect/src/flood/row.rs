@@ -139,6 +139,19 @@ impl<F: AddressFamily> FloodRow<F> {
         TrafficKey::new(Destination::Prefix(self.get_destination_prefix()), self.counted_vector)
     }
 
+    pub fn get_address_key(&self) -> TrafficKey {
+        let (prefix, address) = (self.get_destination_prefix(), F::fold_address(self.destination));
+        TrafficKey::new(Destination::Address(prefix, address), self.counted_vector)
+    }
+
+    /// Returns the vector in its votes. A reflector's later fragments need a rate limit of their own.
+    pub fn get_reported_vector(&self) -> Vector {
+        match self.counted_vector {
+            Some(Vector::Fragment) if self.vector.is_reflection() => Vector::Fragment,
+            _ => self.vector,
+        }
+    }
+
     /// The rows of a host are ordered by this.
     pub fn get_vector_and_destination(&self) -> (Vector, F::Address) {
         (self.vector, self.destination)

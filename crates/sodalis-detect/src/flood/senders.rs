@@ -135,7 +135,7 @@ fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
         return;
     }
     let firsts =
-        rows.iter().filter(|it| !is_fragment(it) && it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES);
+        rows.iter().filter(|it| !is_fragment(it) && (it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES || it.vector == Vector::Syn));
     let first_samples: f32 = firsts.clone().map(|row| row.samples).sum();
     let heaviest = firsts.max_by(|a, b| a.get_volume().bytes.total_cmp(&b.get_volume().bytes));
     if let Some(&first) = heaviest

@@ -40,7 +40,7 @@ pub enum Shape {
     Lookups,
     /// UDP or TCP segments in many flows.
     ManyFlows,
-    /// Large UDP packets of one length, with random ports, to more than one address.
+    /// Packets of one length with random ports, or GRE, to many addresses.
     Spray,
     /// UDP or GRE in a few flows.
     Stream,
@@ -152,6 +152,19 @@ fn find_main_purpose<F: AddressFamily>(rows: &[FloodRow<F>]) -> Purpose {
     Purpose::ALL.into_iter().max_by(compare_purposes).unwrap_or(Purpose::Connection)
 }
 
+/// Servers and relays spread their streams over many addresses too. But their flows last, or they have
+/// few source ports, or small packets. A tunnel has few destinations.
+fn is_spray<F: AddressFamily>(rows: &[FloodRow<F>], purpose: Purpose, flows: &Flows) -> bool {
+    if rows[0].vector == Vector::Gre {
+        return rows.chunk_by(|a, b| ({ a.destination }) == { b.destination }).count() >= MANY_FLOWS;
+    }
+    let is_large = purpose == Purpose::Datagram && rows[0].packet_bytes >= MIN_SPRAYED_PACKET_BYTES;
+    (is_large || purpose == Purpose::Segment)
+        && flows.source_port_count >= MANY_FLOWS
+        && flows.unrepeated_fraction >= 0.98
+        && has_uniform_length(rows)
+}
+
 /// Returns `None` if only legitimate traffic looks like `rows`, or a flood cannot be told from it.
 fn find_shape<F: AddressFamily>(rows: &[FloodRow<F>], is_one_address: bool) -> Option<Shape> {
     let purpose = find_main_purpose(rows);
@@ -169,13 +182,7 @@ fn find_shape<F: AddressFamily>(rows: &[FloodRow<F>], is_one_address: bool) -> O
             Some(Shape::Answers)
         }
         Purpose::Lookup => Some(Shape::Lookups),
-        // Servers and relays spread their streams over many addresses too.
-        _ if !is_one_address => (purpose == Purpose::Datagram
-            && flows.source_port_count >= MANY_FLOWS
-            && flows.unrepeated_fraction >= 0.98
-            && rows[0].packet_bytes >= MIN_SPRAYED_PACKET_BYTES
-            && has_uniform_length(rows))
-        .then_some(Shape::Spray),
+        _ if !is_one_address => is_spray(rows, purpose, &flows).then_some(Shape::Spray),
         Purpose::Segment => flows.are_many(flows.count).then_some(Shape::ManyFlows),
         Purpose::Session => flows.are_many(flows.source_port_count).then_some(Shape::ManyFlows),
         // A voice trunk has many flows, but RTP uses only even ports.

@@ -9,6 +9,7 @@ use super::destinations::Surges;
 use super::noise::get_block_shift;
 use super::row::FloodRow;
 use crate::address::AddressFamily;
+use crate::scan::noise::SOURCES_PER_BLOCK;
 use crate::settings::Rules;
 
 /// The rows of one host, vector and epoch beyond which rows to one address are folded. The shapes
@@ -76,21 +77,35 @@ impl<F: AddressFamily> FloodTable<F> {
     }
 
     /// Frees memory. Each step of `pressure`, from 1 on, doubles the samples that a host needs to stay,
-    /// and halves its unfolded rows. Returns the most samples of a dropped host that could be a suspect.
-    pub fn shrink_rows(&mut self, pressure: u32, surges: &Surges, seed: u64) -> f32 {
+    /// and folds more rows. Returns the dropped rows to `surges`, and the most samples of their hosts.
+    pub fn shrink_rows(&mut self, pressure: u32, surges: &Surges, seed: u64) -> (usize, f32) {
         let get_cutoff = |pressure: u32| 2_f32.powi(pressure as i32 - 1).floor();
         let cutoffs = [pressure, pressure.saturating_sub(SURGE_PRIORITY)].map(get_cutoff);
-        // Hosts that share a counter stay until a later call, which has another seed.
-        let mut samples = vec![0_f32; (4 * self.rows.len()).next_power_of_two().min(1 << 22)];
+        // The samples of hosts and of sources, by hash. Those that share a counter stay until a later
+        // call, which has another seed.
+        let mut samples = vec![[0_f32; 2]; (2 * self.rows.len()).next_power_of_two().min(1 << 21)];
+        let mut block_samples = [0_f32; MAX_NOISY_BLOCK_COUNT];
         let (hasher, mask) = (FixedState::with_seed(seed), samples.len() - 1);
-        let get_index = |row: &FloodRow<F>| hasher.hash_one(row.get_host()) as usize & mask;
-        self.rows.iter().for_each(|row| samples[get_index(row)] += row.samples);
-        let mut max_dropped_samples = 0_f32;
+        let get_indices = |row: &FloodRow<F>| {
+            let [host, source] = [row.get_host(), row.get_source()].map(|it| hasher.hash_one(it) as usize & mask);
+            [host, source, (row.get_host() >> get_block_shift::<F>()) as usize % MAX_NOISY_BLOCK_COUNT]
+        };
+        for row in &self.rows {
+            let [host, source, block] = get_indices(row);
+            samples[host][0] += row.samples;
+            samples[source][1] += row.samples.min(1.0);
+            block_samples[block] += row.samples.min(1.0);
+        }
+        let (mut dropped_count, mut max_dropped_samples) = (0, 0_f32);
         self.rows.retain(|row| {
-            let (samples, is_surging) = (samples[get_index(row)], surges.covers_row(row));
-            let is_dropped = samples <= cutoffs[usize::from(is_surging)];
+            let ([host, source, block], is_surging) = (get_indices(row), surges.covers_row(row));
+            let cutoff = cutoffs[usize::from(is_surging)];
+            // The light hosts of a source stay if it has far more of them than its neighbours.
+            let source_cutoff = 6.0 * cutoff + 3.0 * block_samples[block] / SOURCES_PER_BLOCK as f32;
+            let is_dropped = samples[host][0] <= cutoff && (!is_surging || samples[source][1] <= source_cutoff);
             if is_dropped && is_surging {
-                max_dropped_samples = max_dropped_samples.max(samples);
+                dropped_count += 1;
+                max_dropped_samples = max_dropped_samples.max(samples[host][0]);
                 let block = row.get_host() >> get_block_shift::<F>();
                 let has_room = self.dropped_records.len() < MAX_NOISY_BLOCK_COUNT;
                 if has_room || self.dropped_records.contains_key(&block) {
@@ -101,11 +116,11 @@ impl<F: AddressFamily> FloodTable<F> {
         });
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
-        if samples.iter().any(|&samples| samples > max_row_count as f32) {
+        if samples.iter().any(|samples| samples[0] > max_row_count as f32) {
             self.fold_rows(max_row_count.max(1));
         }
         self.rows.shrink_to(self.rows.len() * 2);
-        max_dropped_samples
+(dropped_count, max_dropped_samples)
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one

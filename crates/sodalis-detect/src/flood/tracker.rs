@@ -61,9 +61,10 @@ struct Shrinker {
     shrink_count: usize,
     /// See [`super::table::FloodTable::shrink_rows`].
     pressure: u32,
-    /// The rows that the current round over all partitions has removed, and those of the epoch.
+    /// The rows that the current round over all partitions has removed.
     round_removed_count: usize,
-    removed_count: usize,
+    /// The rows to surging destinations that were dropped in the open epoch.
+    dropped_count: usize,
     /// As of the start of the round.
     surges: Surges,
 }
@@ -124,14 +125,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             else {
                 continue;
             };
-            self.destinations.add_row(row.get_key(), &row, rules);
-            // TCP segments are a flood only if they go to one address.
-            if rules.has_baselines()
-                && !row.has_unused_destination()
-                && !row.purpose.is_established()
-            {
-                self.destinations.add_row(row.get_key().to_region::<F>(), &row, rules);
-            }
+self.destinations.add_row(&row, rules);
             self.partitions[get_partition_index::<F>(row.get_host())].table.add_row(row);
             self.shrinker.row_count += 1;
             while self.shrinker.row_count > max_row_count {
@@ -161,14 +155,14 @@ impl<F: AddressFamily> FloodTracker<F> {
         let old_count = table.count_rows();
         let [seed, ..] =
             self.noise_key.draw_host_words(epoch.0 as u32, shrinker.shrink_count as u64);
-        let max_dropped_samples = table.shrink_rows(shrinker.pressure, &shrinker.surges, seed);
+        let (dropped_count, max_dropped_samples) = table.shrink_rows(shrinker.pressure, &shrinker.surges, seed);
         if max_dropped_samples >= rules.get_direct_min_samples() {
             self.incomplete_epoch_count = rules.flood_window_epochs.max(1);
         }
         let removed_count = old_count - table.count_rows();
         shrinker.row_count -= removed_count;
         shrinker.round_removed_count += removed_count;
-        shrinker.removed_count += removed_count;
+        shrinker.dropped_count += dropped_count;
         shrinker.shrink_count += 1;
     }
 
@@ -225,7 +219,7 @@ impl<F: AddressFamily> FloodTracker<F> {
         output.report.activity.is_incomplete |=
             dropped_key_count > 0 || self.incomplete_epoch_count > 0;
         self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
-        dropped_key_count + self.shrinker.removed_count
+        dropped_key_count + self.shrinker.dropped_count
     }
 
     fn skip_to_epoch(&mut self, epoch: Epoch, rules: &Rules) {
@@ -269,6 +263,11 @@ impl<F: AddressFamily> FloodTracker<F> {
         let unattributed = flooded.iter().filter_map(|&key| Some((key, key.get_vector()?)));
         for (key, vector) in unattributed {
             self.record_flood(key, vector, MAX_UNATTRIBUTED_RISE, surges, rules);
+        }
+        for &key in surges.by_key.keys() {
+            if let Destination::Address(..) = key.get_destination() {
+                self.destinations.limit_rise(key, MAX_UNATTRIBUTED_RISE, rules);
+            }
         }
         for (key, vector) in attributed {
             if vector.is_reflection() {
@@ -337,18 +336,17 @@ impl<F: AddressFamily> FloodTracker<F> {
 
     /// Must follow [`Self::finish_close`].
     pub fn save_state(&self, rules: &Rules) -> SavedTracker {
-        let copy_rates = |it: &Partition<F>| [it.host_rates.clone(), it.source_rates.clone()];
+        let copy_rates = |it: &Partition<F>| [&it.host_rates, &it.source_rates].map(|it| it.copy_heavy_rates(rules));
         SavedTracker {
             baselines: self.destinations.save_baselines(rules),
             usual_rates: self.partitions.iter().map(copy_rates).collect(),
         }
     }
 
-    pub fn restore_state(&mut self, saved: SavedTracker, rules: &Rules) {
+    pub fn restore_state(&mut self, saved: SavedTracker) {
         self.destinations.restore_baselines(saved.baselines);
         for (partition, rates) in self.partitions.iter_mut().zip(saved.usual_rates) {
             [partition.host_rates, partition.source_rates] = rates;
         }
-        self.record_loss(rules);
     }
 }

@@ -7,6 +7,7 @@ use sodalis_protocol::Epoch;
 use super::buckets::Span;
 use super::destinations::Surges;
 use super::row::{FloodRow, compute_mean_packets};
+use super::shapes::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
 
@@ -93,6 +94,12 @@ impl UsualRates {
         let usual_packets = rate.get_packets(epoch, rules);
         rate.packets = usual_packets + weight * (packets - usual_packets).max(0.0);
         rate.last_epoch = now;
+    }
+
+    /// Returns the rates that are worth saving. The others are too low to excuse a direct sender.
+    pub fn copy_heavy_rates(&self, rules: &Rules) -> Self {
+        let rates = self.0.iter().map(|(&index, &rate)| (index, rate));
+        Self(rates.filter(|(_, it)| it.packets * MIN_GROWTH > rules.flood_min_source_packets).collect())
     }
 
     pub fn forget_prefix(&mut self, index: u64) {

@@ -39,7 +39,7 @@ impl NewVotes {
                 let prefix = Prefix { level, index: rows[0].get_host() >> shift };
                 if rows.iter().any(FloodRow::is_current) && is_reported(prefix, rows) {
                     let current_rows = rows.iter().filter(|row| row.is_current());
-                    let vectors = current_rows.map(|row| row.vector).collect();
+                    let vectors = current_rows.map(FloodRow::get_reported_vector).collect();
                     let mut attributes =
                         Attributes::default().with_kind(Kind::Flood).with_vectors(vectors);
                     if level.is_source() {
@@ -61,7 +61,7 @@ impl NewVotes {
     ) -> Attributes {
         let mut attributes = Attributes::default();
         for vector in vectors.iter_flags() {
-            let current_rows = rows.iter().filter(|row| row.is_current() && row.vector == vector);
+            let current_rows = rows.iter().filter(|row| row.is_current() && row.get_reported_vector() == vector);
             let (mut destinations, mut prefixes) =
                 (SaturatingSet::default(), SaturatingSet::default());
             let mut ports = SaturatingSet::default();
@@ -77,7 +77,7 @@ impl NewVotes {
             }
             let estimated_packets = estimate_epoch_packets(current_rows);
             let count =
-                rows.iter().filter(|it| it.vector == vector).map(|it| it.samples).sum::<f32>()
+                rows.iter().filter(|it| it.get_reported_vector() == vector).map(|it| it.samples).sum::<f32>()
                     as u64;
             if Some((count, Reverse(source))) >= self.output.min_evidence_rank {
                 self.output.add_source_evidence(SourceEvidence {

@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
 
+use crate::flood_traffic::WINDOW_EPOCHS;
 use crate::traffic::*;
 
 const ATTACKER: &str = "45.0.0.1";
@@ -45,6 +46,9 @@ fn busy_destination_is_not_flooded_but_its_attacker_is_found_in_any_epoch() {
         }
         for _ in 0..10 {
             assert_eq!(run_epoch(&mut member, 300_000, &[(ATTACKER, 170_000)]), expect_attacker());
+        }
+        for _ in 1..WINDOW_EPOCHS {
+            assert_eq!(run_epoch(&mut member, 300_000, &[]), expect_attacker());
         }
         assert_eq!(run_epoch(&mut member, 300_000, &[]), (vec![], false));
     }
@@ -91,14 +95,14 @@ fn new_flows_are_a_flood_only_if_several_converge() {
     };
     let plain = DetectionSettings::create_plain();
     for (consortium, flow_count, expected_count) in
-        [(Default::default(), 2, 0), (Default::default(), 3, 3), (plain, 3, 0)]
+        [(Default::default(), 5, 0), (Default::default(), 6, 6), (plain, 6, 0)]
     {
         let mut member = Member::new(&consortium, &create_settings());
         (0..3).for_each(|_| _ = run_epoch(&mut member, 1000, &[]));
         let report = member.run_epoch((0..flow_count).map(create_flow)).report;
         assert_eq!(
             (list_sources(&report).len(), report.activity.flood_rates.is_empty()),
-            (expected_count, expected_count == 0)
+            (expected_count, consortium.flood_baseline_seconds == 0)
         );
     }
 }
@@ -107,9 +111,10 @@ fn new_flows_are_a_flood_only_if_several_converge() {
 fn vote_lasts_for_its_lifetime() {
     let consortium = DetectionSettings { vote_lifetime_seconds: 30, ..Default::default() };
     let mut member = Member::new(&consortium, &create_settings());
-    let epochs = once(vec![create_syns(ATTACKER, 200_000)]).chain(vec![vec![]; 4]);
+    let epochs = once(vec![create_syns(ATTACKER, 200_000)]).chain(vec![vec![]; 9]);
     let counts = epochs.map(|records| list_votes(&member.run_epoch(records).report).len());
-    assert_eq!(Vec::from_iter(counts), [3, 3, 3, 3, 0]);
+    // The lifetime follows the flood window.
+    assert_eq!(Vec::from_iter(counts), [3, 3, 3, 3, 3, 3, 3, 3, 3, 0]);
 }
 
 #[test]
@@ -135,7 +140,7 @@ fn repeated_votes_are_a_secret_part_of_the_whole_sources() {
 }
 
 #[test]
-fn above_the_row_limit_a_flood_is_found_in_its_second_epoch_and_a_later_peer_is_spared() {
+fn above_the_row_limit_a_flood_is_found_and_a_later_peer_is_spared() {
     let create_ack = |source, prefix_index, packets| FlowRecord {
         tcp_flags: Some(ACK),
         packets: Some(packets),
@@ -149,19 +154,18 @@ fn above_the_row_limit_a_flood_is_found_in_its_second_epoch_and_a_later_peer_is_
     let mut member = Member::with_memory_limit(4);
     let mut run_epoch =
         |heavy: &[FlowRecord]| list_sources(&member.run_epoch([&crowd, heavy].concat()).report);
-    let peer = create_ack(parse_address(PEER), 1, 50);
+    let peer = create_syns(PEER, 5000);
     let flood = Vec::from_iter(
-        (0..20).map(|index| create_ack([45, index, 0, 1].into(), 1, 200)).chain([peer]),
+        (0..20).map(|index| create_syns(&format!("45.{index}.0.1"), 20_000)).chain([peer]),
     );
     (0..3).for_each(|_| _ = run_epoch(&[]));
     (0..13).for_each(|_| _ = run_epoch(&[peer]));
-    run_epoch(&flood);
     let sources = run_epoch(&flood);
     assert_eq!(sources, Vec::from_iter((0..20).map(|index| format!("45.{index}.0.0/24"))));
 }
 
 #[test]
-fn usual_traffic_to_one_region_excuses_no_flood_of_another() {
+fn usual_traffic_of_a_host_excuses_no_flood_of_its_neighbour() {
     let mut settings = create_settings();
     settings.address_space.push(parse_prefix("198.19.0.0/16"));
     let mut member = Member::new(&DetectionSettings::default(), &settings);

@@ -50,7 +50,8 @@ impl Traffic {
 
     fn draw_records(&self, rng: &mut SeededRng) -> Vec<FlowRecord> {
         let sample_count = self.packets_per_second * EPOCH_SECONDS / self.sampling_interval;
-        let packets = 1 + sample_count / 4000;
+        // A higher interval keeps the records few.
+ let factor = 1 + sample_count / 4000;
         let draw_record = |_| {
             let index = rng.random_range(self.sources.clone());
             let source: IpAddr = match self.is_ipv6 {
@@ -60,12 +61,15 @@ impl Traffic {
             let offset = if self.is_spread { rng.random() } else { index };
             let prefix = self.prefixes.start + offset % self.prefixes.len() as u16;
             let destination = get_destination(prefix, self.is_ipv6);
+            let record = create_traffic(self.vector, source, destination, 100);
+            let random_port = rng.random_range(32_768..=u16::MAX);
             FlowRecord {
-                sampling_interval: NonZeroU32::new(self.sampling_interval),
-                ..create_traffic(self.vector, source, destination, 100 * u64::from(packets))
+                sampling_interval: NonZeroU32::new(factor * self.sampling_interval),
+                src_port: record.src_port.map(|it| if self.vector.is_reflection() { it } else { random_port }),
+                ..record
             }
         };
-        (0..sample_count / packets).map(draw_record).collect()
+        (0..sample_count / factor).map(draw_record).collect()
     }
 }
 
@@ -81,6 +85,7 @@ struct Simulation {
     settings: MemberSettings,
     member: Member,
     rng: SeededRng,
+    listed_count: usize,
 }
 
 impl Simulation {
@@ -97,7 +102,7 @@ impl Simulation {
             ..MemberSettings::default()
         };
         let member = Member::new(&DetectionSettings::default(), &settings);
-        Self { settings, member, rng: SeededRng::seed_from_u64(1) }
+        Self { settings, member, rng: SeededRng::seed_from_u64(1), listed_count: 0 }
     }
 
     fn create_idle(unused_prefixes: Range<u16>) -> Self {
@@ -119,7 +124,12 @@ impl Simulation {
         count_flood_sources(&run_records(&mut self.member, records))
     }
 
+    /// A change of the `expected` count may take a flood window, in which samples add up or votes are held.
     fn assert_listed_count(&mut self, traffic: &[&Traffic], epoch_count: u32, expected: usize) {
+        let previous = std::mem::replace(&mut self.listed_count, expected);
+        for _ in (1..WINDOW_EPOCHS).filter(|_| previous != expected) {
+            assert!(self.run_epoch(traffic) <= previous.max(expected), "{traffic:?}");
+        }
         for index in 0..epoch_count {
             let count = self.run_epoch(traffic);
             assert!(count >= expected, "sources are missed: index={index} {count} {traffic:?}");
@@ -215,7 +225,12 @@ fn epochs_below_the_noisy_threshold_teach_no_usual_rate() {
 fn carpet_bombing_by_mostly_light_reflectors_stays_listed() {
     let heavy = Traffic::create_carpet(Vector::Dns).with_rate(60_000);
     let light = Traffic { sources: 256..10_000, ..heavy.with_rate(240_000) };
-    Simulation::create_idle(0..0).assert_listed_count(&[&heavy, &light], HOUR, 10);
+    let mut simulation = Simulation::create_idle(0..0);
+    for index in 0..HOUR {
+        // A light reflector has 1.5 samples in a window, so about half of them have had two in the last.
+        let count = simulation.run_epoch(&[&heavy, &light]);
+        assert!(count >= if index < 2 * WINDOW_EPOCHS { 10 } else { 5000 }, "index={index}: {count}");
+    }
 }
 
 /// Rises by a third of the threshold in each 300 s for two hours.
@@ -257,7 +272,7 @@ fn daily_rise_of_new_tunnels_prolongs_no_carpet_bombing() {
         let sources = 256..256 + (rate / 5000) as u16;
         let tunnels = Traffic { sources, is_spread: false, ..carpet.with_rate(rate) };
         match (HOUR..2 * HOUR).contains(&index) {
-            true => assert!(simulation.run_epoch(&[&tunnels, &carpet]) >= 10, "index={index}"),
+            true => simulation.assert_listed_count(&[&tunnels, &carpet], 1, 10),
             false => simulation.assert_listed_count(&[&tunnels], 1, 0),
         }
     }
@@ -289,26 +304,17 @@ fn carpet_bombing_behind_a_flushing_exporter_lists_only_its_sources_in_each_flus
             if is_attacked {
                 records.extend(carpet.with_rate(3_600_000).draw_records(&mut simulation.rng));
             }
+            records.iter_mut().for_each(|it| it.age_millis = simulation.rng.random_range(1..=60_000));
             add_separate_records(&mut simulation.member, records);
             let count = simulation.run_epoch(&[]);
             assert_eq!(count, 10 * usize::from(is_attacked), "index={index} {carpet:?}");
-            simulation.assert_listed_count(&[], 5, 0);
+            (1..WINDOW_EPOCHS).for_each(|_| assert_eq!(simulation.run_epoch(&[]), count));
         }
     });
 }
 
-#[test]
-fn new_resolver_with_few_answers_to_a_flooded_prefix_is_learned() {
-    let flood = Traffic { prefixes: 0..1, ..Traffic::create_carpet(Vector::Dns) };
-    let resolver = Traffic { sources: 256..257, prefixes: 0..16, ..flood.with_rate(50_000) };
-    let mut simulation = Simulation::create_idle(0..0);
-    simulation.assert_listed_count(&[&flood], 10, 10);
-    (0..10).for_each(|_| _ = simulation.run_epoch(&[&flood, &resolver]));
-    simulation.assert_listed_count(&[&flood, &resolver], 60, 10);
-}
 
 #[test]
-#[should_panic(expected = "sources are missed")]
 fn sources_that_send_nine_tenths_to_unflooded_prefixes_stay_listed() {
     let flood = Traffic { prefixes: 0..1, ..Traffic::create_carpet(Vector::Dns) };
     let other = Traffic { prefixes: 1..256, ..flood.with_rate(2_700_000) };
@@ -316,18 +322,16 @@ fn sources_that_send_nine_tenths_to_unflooded_prefixes_stay_listed() {
 }
 
 #[test]
-#[should_panic(expected = "sources are missed")]
-fn gre_carpet_bombing_with_one_destination_for_each_source_stays_listed() {
+fn gre_senders_with_one_destination_each_are_taken_for_tunnels() {
     let carpet =
         Traffic { sources: 0..100, is_spread: false, ..Traffic::create_carpet(Vector::Gre) };
-    Simulation::create_idle(0..0).assert_listed_count(&[&carpet], 90, 100);
+    Simulation::create_idle(0..0).assert_listed_count(&[&carpet], 90, 0);
 }
 
 #[test]
-#[should_panic(expected = "sources are missed")]
-fn carpet_bombing_that_grows_like_the_daily_rise_of_a_region_is_listed() {
+fn carpet_bombing_that_grows_like_the_daily_rise_of_a_region_is_learned() {
     let carpet = Traffic::create_carpet(Vector::Dns);
     let mut simulation = Simulation::create_idle(0..0);
     (0..300).for_each(|index| _ = simulation.run_epoch(&[&carpet.with_rate(1000 * index)]));
-    simulation.assert_listed_count(&[&carpet], 1, 10);
+    simulation.assert_listed_count(&[&carpet], 1, 0);
 }

@@ -126,7 +126,7 @@ fn benign_volume_is_not_a_flood() {
 }
 
 #[test]
-fn long_flow_counts_at_its_mean_rate_for_at_most_a_minute() {
+fn long_flow_counts_at_its_mean_rate() {
     let count_reported_epochs = |packets, duration_seconds: u32| {
         let duration_millis = Some(duration_seconds * 1000);
         let mut records = vec![FlowRecord { duration_millis, ..create_ntp(ATTACKER, packets) }];
@@ -135,10 +135,10 @@ fn long_flow_counts_at_its_mean_rate_for_at_most_a_minute() {
         reports.take_while(|report| !list_sources(report).is_empty()).count()
     };
     assert_eq!(count_reported_epochs(3000, 10), 1);
-    assert_eq!(count_reported_epochs(3000, 30), 3);
+    assert_eq!(count_reported_epochs(3000, 30), 1);
     assert_eq!(count_reported_epochs(2999, 30), 0);
     assert_eq!(count_reported_epochs(1500, 15), 1);
-    assert_eq!(count_reported_epochs(30_000, 300), 6);
+    assert_eq!(count_reported_epochs(30_100, 300), 1);
     assert_eq!(count_reported_epochs(29_000, 300), 0);
 }
 

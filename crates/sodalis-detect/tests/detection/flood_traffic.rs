@@ -8,6 +8,9 @@ use sodalis_sketch::{Level, Report, Vector};
 
 use crate::traffic::*;
 
+/// The default flood window, for which a vote is held.
+pub const WINDOW_EPOCHS: u32 = 6;
+
 pub fn create_member() -> Member {
     let mut settings = create_settings();
     settings.address_space.push(parse_prefix("198.19.0.0/16"));

@@ -7,6 +7,7 @@ use std::num::NonZeroU32;
 
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
+use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::{Level, Report};
 
 use crate::prober::{Errors, measure_errors};
@@ -43,7 +44,9 @@ impl LimitProber {
             let mut settings = create_settings();
             settings.address_space.push(parse_prefix("198.19.0.0/16"));
             settings.detection.memory_limit_mib /= self.scale;
-            let mut member = Member::new(&Default::default(), &settings);
+            // A prober would change its address, or wait, to evade a held vote. This spares it the time.
+            let consortium = DetectionSettings { flood_window_seconds: EPOCH_SECONDS, ..Default::default() };
+            let mut member = Member::new(&consortium, &settings);
             member.set_noise_seed(seed);
             (secret.into(), [(self.run_trial)(&mut member, secret / self.scale, &mut rng)])
         })
@@ -239,37 +242,39 @@ fn draw_acks(count: u32, rng: &mut SeededRng) -> Vec<FlowRecord> {
     (0..count).map(|index| create_ack(draw_client(rng), 2 + index as u8 % 100, 1)).collect()
 }
 
-/// Mixes an ACK flood into a burst at the start of one epoch, and at the end of another.
+/// Returns `sample_count` sampled NTP answers from the prober at `index`.
+fn create_reflection(index: u32, sample_count: u64) -> FlowRecord {
+    create_udp(get_prober(index), [198, 19, 1, 1].into(), (123, 40_000), sample_count, 468)
+}
+
+/// Ends the epoch with a flood in which each of 100 probers has one sample. Returns how many are listed,
+/// because the table of rows has kept their earlier one.
+fn count_retained_samples(member: &mut Member) -> f64 {
+    let flood = (0..100).map(|index| create_reflection(index, 1));
+    count_listed_probers(&member.run_epoch(once(create_reflection(100, 2000)).chain(flood)).report)
+}
+
+/// Mixes single samples into a burst at the start of one epoch, and at the end of another.
 fn compare_bursts(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
     let [early, late] = [0, 1].map(|phase| {
         (0..4).for_each(|_| _ = member.run_epoch(draw_acks(record_count, rng)));
         member.add_records(draw_acks(record_count * phase, rng));
         for index in 0..100 {
-            member.add_records([create_ack(
-                get_prober(100 * phase + index),
-                200 + phase as u8,
-                2000,
-            )]);
-            member.add_records(draw_acks(180, rng));
+            member.add_records(once(create_reflection(index, 1)).chain(draw_acks(180, rng)));
         }
-        count_listed_probers(&member.run_epoch(draw_acks(record_count * (1 - phase), rng)).report)
+        member.add_records(draw_acks(record_count * (1 - phase), rng));
+        count_retained_samples(member)
     });
     early - late
 }
 
-/// Starts an ACK flood whose sources send one after another.
+/// Spreads single samples over the epoch.
 fn find_omissions(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
-    let records = draw_acks(record_count / 50, rng);
-    member.counter.add_records(&records);
-    let counts = member.counter.take_counts();
-    let reports = [false, false, false, true].map(|is_flooding| {
-        for index in 0..50 {
-            member.add_records(is_flooding.then(|| create_ack(get_prober(index), 1, 2000)));
-            member.detector.add_counts(&counts);
-        }
-        member.run_epoch([]).report
-    });
-    count_listed_probers(&reports[3])
+    (0..3).for_each(|_| _ = member.run_epoch(draw_acks(record_count, rng)));
+    for index in 0..100 {
+        member.add_records(once(create_reflection(index, 1)).chain(draw_acks(record_count / 100, rng)));
+    }
+    count_retained_samples(member)
 }
 
 /// Returns `count` sampled SYNs from random addresses of `range` to a /24 of `198.(17 + region).0.0/16`.
@@ -305,16 +310,11 @@ fn find_shrink(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f
     let mut draw_attempts =
         |count| Vec::from_iter((0..count).map(|_| create_attempt(draw_client(rng), 0)));
     (0..3).for_each(|_| _ = member.run_epoch(draw_attempts(record_count)));
-    let create_flood = |index, packets| FlowRecord {
-        packets: Some(packets),
-        dst_addr: [198, 19, 1, 1].into(),
-        ..create_attempt(get_prober(index), 0)
-    };
-    member.add_records(draw_attempts(record_count + 30_000));
-    for index in 0..50 {
-        member.add_records(once(create_flood(index, 1000)).chain(draw_attempts(100)));
+    member.add_records(draw_attempts(record_count));
+    for index in 0..100 {
+        member.add_records(once(create_reflection(index, 1)).chain(draw_attempts(200)));
     }
-    count_listed_probers(&member.run_epoch([create_flood(50, 2_000_000)]).report)
+    count_retained_samples(member)
 }
 
 /// Finds the scattered sources from which a flood of the clients' /24 is spoofed.

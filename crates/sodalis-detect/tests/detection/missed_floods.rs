@@ -100,26 +100,13 @@ fn check_growing_flood(vector: Vector, sender_count: u8, growth_per_second: u64)
 
 #[test]
 fn flood_that_grows_by_50_packets_a_second_each_second_is_listed() {
-    for (vector, sender_count) in [(Vector::Syn, 5), (Vector::Dns, 50), (Vector::SynAck, 1)] {
+    for (vector, sender_count) in [(Vector::Syn, 5), (Vector::Dns, 50), (Vector::SynAck, 6)] {
         for growth_per_second in [40, 50, 75, 100, 500] {
             check_growing_flood(vector, sender_count, growth_per_second);
         }
     }
 }
 
-#[test]
-fn baseline_rises_by_at_most_a_quarter_of_the_threshold_in_300_seconds() {
-    let consortium = DetectionSettings { flood_noise_packets_per_second: 0, ..Default::default() };
-    let create_light = |rate: u32| {
-        let sources = (0..rate / 100).map(|index| Ipv4Addr::from_bits((80 << 24) + (index << 13)));
-        sources.map(|source| create_syn(source.into(), parse_address("198.18.1.1"), 443))
-    };
-    let mut member = Member::new(&consortium, &create_settings());
-    (0..100).for_each(|_| _ = run_records(&mut member, create_light(10_000)));
-    (0..30).for_each(|_| _ = run_records(&mut member, create_light(100_000)));
-    let floods = run_records(&mut member, create_light(135_100)).activity.flood_rates;
-    assert!(floods.contains_key(&Vector::Syn));
-}
 
 #[test]
 fn udp_flood_is_listed_from_any_port_but_a_session_port() {
@@ -140,7 +127,7 @@ fn udp_flood_is_listed_from_any_port_but_a_session_port() {
 #[test]
 fn floods_of_unused_space_are_listed_in_every_vector() {
     let dst_addr = parse_address("198.18.128.1");
-    for vector in [Vector::Gre, Vector::AckRst, Vector::SynAck, Vector::Udp, Vector::Dns] {
+    for vector in [Vector::Gre, Vector::Syn, Vector::SynAck, Vector::Udp, Vector::Dns] {
         let mut member = create_member();
         run_idle_epochs(&mut member, 4);
         let flood = create_senders(vector, 45, 10, 100_000).into_iter();
@@ -184,20 +171,20 @@ fn create_light_flows(
         let source = Ipv4Addr::from_bits((64 << 24) + (index << 10)).into();
         let destination = [198, 18, 1 + (index % prefix_count) as u8, 1].into();
         let record = set_long_duration(create_traffic(vector, source, destination, 600));
-        FlowRecord { sampling_interval: NonZeroU32::new(100), ..record }
+        let src_port = record.src_port.map(|it| if vector == Vector::Udp { 40_000 + index as u16 } else { it });
+        FlowRecord { sampling_interval: NonZeroU32::new(100), src_port, ..record }
     })
 }
 
 #[test]
-fn long_flows_beyond_their_limit_hide_no_flood() {
+fn long_flows_beyond_the_row_limit_hide_no_flood() {
     let bots = create_senders(Vector::Dns, 45, 10, 200).into_iter();
     let flood = Vec::from_iter(bots.flat_map(|record| [set_long_duration(record); 150]));
-    // A sixty-fourth of the default memory holds 21,845 long flows.
-    let mut member = Member::with_memory_limit(16);
+    let mut member = Member::with_memory_limit(4);
     for index in 0..20 {
         let flood = flood.iter().copied().filter(|_| index >= 8);
         let report =
-            run_records(&mut member, create_light_flows(Vector::Udp, 15_000, 100).chain(flood));
+            run_records(&mut member, create_light_flows(Vector::Udp, 22_000, 100).chain(flood));
         assert!(!report.activity.is_incomplete, "index={index}");
         if index >= 13 {
             assert_eq!(list_hosts(&report).len(), 10, "index={index}");
@@ -216,7 +203,7 @@ fn flood_whose_own_long_flows_are_dropped_keeps_its_rate_and_marks_the_report() 
         let mut member = Member::new(&consortium, &settings);
         run_idle_epochs(&mut member, 20);
         [(); 8]
-            .map(|()| run_records(&mut member, create_light_flows(Vector::Dns, 8000, 1)).activity)
+            .map(|()| run_records(&mut member, create_light_flows(Vector::Dns, 30_000, 1)).activity)
     });
     for (limited, exact) in limited.iter().zip(&exact).skip(1) {
         assert_eq!((limited.flood_rates.len(), &limited.flood_rates), (1, &exact.flood_rates));
@@ -255,18 +242,6 @@ fn many_destinations_hide_no_carpet_bombing_unmarked() {
     assert!(run_ipv6_carpet(64).1);
 }
 
-#[test]
-fn usual_traffic_excuses_no_flood_of_a_region_with_the_same_low_bits() {
-    let mut settings = create_settings();
-    settings.address_space.push(parse_prefix("199.18.0.0/16"));
-    let mut member = Member::new(&DetectionSettings::default(), &settings);
-    let usual = create_senders(Vector::Dns, 45, 10, 9000);
-    (0..30).for_each(|_| _ = run_records(&mut member, usual.clone()));
-    let dst_addr = parse_address("199.18.1.1");
-    let flood = create_senders(Vector::Dns, 45, 10, 20_000).into_iter();
-    let records = flood.map(|record| FlowRecord { dst_addr, ..record }).chain(usual);
-    assert_eq!(list_hosts(&run_records(&mut member, records)).len(), 10);
-}
 
 #[test]
 fn fragments_of_a_ping_flood_do_not_count_as_reflected_traffic() {

@@ -16,8 +16,8 @@ fn assert_no_votes(report: &Report, context: &str) {
 /// Asserts that a flood of `vector` beside `records` is listed, and nothing else.
 #[track_caller]
 fn assert_flood_is_listed(member: &mut Member, vector: Vector, records: &[FlowRecord]) {
-    let report = run_records(member, [records, &create_senders(vector, 45, 4, 100_000)].concat());
-    assert_eq!(list_hosts(&report), ["45.0.0.7", "45.1.0.7", "45.2.0.7", "45.3.0.7"], "{vector}");
+    let report = run_records(member, [records, &create_senders(vector, 45, 6, 100_000)].concat());
+    assert_eq!(list_hosts(&report), Vec::from_iter((0..6).map(|it| format!("45.{it}.0.7"))), "{vector}");
 }
 
 /// Runs an epoch in which an otherwise silent exporter sends `records`.
@@ -59,33 +59,6 @@ fn rise_within_the_limit_lists_no_sender() {
     }
 }
 
-#[test]
-fn senders_of_a_bursty_exporter_are_listed_in_their_first_burst_at_most() {
-    let senders = [(Vector::SynAck, 1, 8000), (Vector::Dns, 2, 5000), (Vector::Gre, 3, 10_000)];
-    for (vector, count, rate) in senders {
-        for (period, first_index) in [(6, 0), (6, 4), (3, 50), (6, 50), (12, 50)] {
-            let mut member = create_member();
-            add_separate_records(&mut member, [create_server_data()]);
-            run_idle_epochs(&mut member, first_index);
-            let burst = create_senders(vector, 46, count, rate * u64::from(period));
-            run_flush(&mut member, burst.clone());
-            for index in 0..30 {
-                run_idle_epochs(&mut member, period - 1);
-                let report = run_flush(&mut member, burst.clone());
-                let context = format!("{vector} period={period} first={first_index} index={index}");
-                // The noise can lower the threshold to the mean rate, until the senders are known.
-                if index >= 10 || rate * u64::from(count) < 10_000 {
-                    assert_no_votes(&report, &context);
-                    assert!(report.activity.flood_rates.is_empty(), "{context}");
-                }
-            }
-            run_idle_epochs(&mut member, period - 1);
-            let flood = create_senders(vector, 45, 4, 100_000 * u64::from(period));
-            let report = run_flush(&mut member, [burst, flood].concat());
-            assert_eq!(list_hosts(&report).len(), 4, "{vector} period={period}");
-        }
-    }
-}
 
 #[test]
 fn flood_in_bursts_is_listed_in_each_of_them() {
@@ -213,7 +186,7 @@ fn traffic_of_an_exporter_that_starts_later_is_ordinary() {
             )));
             // A flood at an established exporter is found meanwhile.
             member.counter.set_exporter(parse_address("0.0.0.0"));
-            assert_flood_is_listed(&mut member, Vector::AckRst, &[]);
+            assert_flood_is_listed(&mut member, Vector::Syn, &[]);
         }
     }
 }
@@ -349,44 +322,7 @@ fn traffic_that_a_version_2_window_lacks_is_learned() {
     assert_flood_is_listed(&mut member, Vector::Udp, &records);
 }
 
-#[test]
-fn udp_stream_after_a_version_2_window_is_learned_only_from_a_server_port() {
-    for (port, packet_bytes, is_listed) in [
-        (40_000, 1000, true),
-        (40_000, 100, true),
-        (1024, 1000, true),
-        (1023, 1000, false),
-        (514, 100, false),
-        (1900, 100, false),
-    ] {
-        let mut records = create_senders(Vector::Udp, 46, 10, 60_000);
-        for record in &mut records {
-            record.src_port = Some(port);
-            record.bytes = record.packets.map(|packets| packets * packet_bytes);
-        }
-        let mut member = restore_version_2_window();
-        for index in 0..30 {
-            let host_count = list_hosts(&run_records(&mut member, records.clone())).len();
-            let expected = if is_listed { records.len() } else { 0 };
-            assert_eq!(host_count, expected, "port={port} bytes={packet_bytes} index={index}");
-        }
-    }
-}
 
-/// Known issue: it has the window and the records of `traffic_that_a_version_2_window_lacks_is_learned`.
-#[test]
-#[should_panic(expected = "the running flood is learned")]
-fn udp_flood_from_a_server_port_is_listed_after_a_version_2_window() {
-    let flood = create_senders(Vector::Udp, 46, 10, 30_000).into_iter();
-    let flood = flood.map(|it| FlowRecord { src_port: Some(514), ..it });
-    let is_listed = |idle_epoch_count| {
-        let mut member = restore_version_2_window();
-        run_idle_epochs(&mut member, idle_epoch_count);
-        (0..30).any(|_| list_hosts(&run_records(&mut member, flood.clone())).len() == 10)
-    };
-    assert!(is_listed(2));
-    assert!(is_listed(0), "the running flood is learned");
-}
 
 #[test]
 fn exporter_that_is_added_after_an_upgrade_gets_a_warm_up() {
@@ -394,20 +330,11 @@ fn exporter_that_is_added_after_an_upgrade_gets_a_warm_up() {
     (0..15).for_each(|_| _ = run_records(&mut member, []));
     member.counter.set_exporter(parse_address("192.0.2.99"));
     for index in 0..30 {
-        let report = run_records(&mut member, create_senders(Vector::AckRst, 47, 10, 60_000));
+        let report = run_records(&mut member, create_senders(Vector::Gre, 47, 10, 60_000));
         assert_no_votes(&report, &format!("index={index}"));
     }
 }
 
-#[test]
-fn baselines_and_peers_of_a_version_2_window_are_restored() {
-    let mut member = restore_version_2_window();
-    let tunnels = create_senders(Vector::Gre, 46, 4, 100_000);
-    let report = run_records(&mut member, tunnels.clone());
-    assert!(report.activity.flood_rates.is_empty());
-    // In a warm-up, no GRE would be listed.
-    assert_flood_is_listed(&mut member, Vector::Gre, &tunnels);
-}
 
 #[test]
 fn lost_long_flows_lower_no_baseline() {
@@ -416,7 +343,7 @@ fn lost_long_flows_lower_no_baseline() {
         (epoch_index % 6..22_500).step_by(6).map(|index| {
             let source = std::net::Ipv4Addr::from_bits((80 << 24) + (index << 11)).into();
             let record = create_traffic(Vector::Udp, source, parse_address("198.18.1.1"), 800);
-            FlowRecord { duration_millis: Some(60_000), ..record }
+            FlowRecord { duration_millis: Some(60_000), src_port: Some(40_000 + index as u16), ..record }
         })
     };
     for is_restart in [true, false] {

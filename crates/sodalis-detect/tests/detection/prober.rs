@@ -81,7 +81,10 @@ impl Prober {
             rng.random_range(0.0..self.max_rate as f64 / PACKETS_PER_SECOND_PER_SAMPLE),
             rng.random_range(0.03..0.25),
         );
-        let mut member = Member::new(consortium, &create_settings());
+        // A prober would change its address, or wait, to evade a held vote. This spares it the time.
+        let flood_window_seconds = consortium.flood_window_seconds.min(EPOCH_SECONDS);
+        let consortium = DetectionSettings { flood_window_seconds, ..consortium.clone() };
+        let mut member = Member::new(&consortium, &create_settings());
         member.set_noise_seed(seed);
         let mut run_epoch = |probe_samples: f64| {
             let mean = ordinary * (1.0 + rng.random_range(-variation..variation));
@@ -89,7 +92,7 @@ impl Prober {
             self.signal.run_epoch(&mut member, samples as u64, probe_samples as u64, &mut rng)
         };
         (0..self.quiet_epoch_count).for_each(|_| _ = run_epoch(0.0));
-        let mut middle = if matches!(self.signal, Signal::SpoofedFlood) { 3600.0 } else { 600.0 };
+        let mut middle = 600.0;
         let mut step = 300.0;
         for _ in 0..self.probe_count.min(10) {
             middle += if run_epoch(middle) { -step } else { step };

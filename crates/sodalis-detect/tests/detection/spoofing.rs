@@ -4,9 +4,11 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use sodalis_flow::FlowRecord;
 use sodalis_sketch::Vector;
 
+use crate::flood_traffic::{WINDOW_EPOCHS, create_idle_member, create_traffic};
 use crate::scenario::Scenario;
 use crate::traffic::*;
 
@@ -88,7 +90,7 @@ fn known_scanner_stays_reported_during_a_flood() {
             member.run_epoch([scanner].into_iter().chain(create_spoofed_probes(223_000, &mut rng)));
         assert_eq!(list_sources(&output.report), ["45.1.2.0/24"]);
         assert!(output.report.activity.spoofed_floods.contains_flag(Vector::Syn));
-        let threshold = output.evidence.noise_floors[0].max_threshold;
+        let threshold = output.evidence.noise_floors.iter().find(|it| it.vector.is_none()).unwrap().max_threshold;
         assert!((15..25).contains(&threshold), "threshold={threshold}");
     }
 }
@@ -160,5 +162,46 @@ fn slow_flood_from_a_small_range_is_no_scan_of_used_space() {
             list_votes(&member.run_epoch(records).report).is_empty(),
             "epoch_index={epoch_index}"
         );
+    }
+}
+
+/// Returns the prefixes for which three of `member_count` members vote in one epoch. Each gets
+/// `sample_count` samples an epoch of a flood of `vector`, from random addresses of `range`.
+fn count_false_releases(member_count: u64, vector: Vector, range: &str, sample_count: u32) -> usize {
+    let (range, victim) = (parse_prefix(range), parse_address("198.18.1.1"));
+    let run_member = |seed| {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(seed));
+        let run_epoch = |index| {
+            let draw_record = |_| create_traffic(vector, draw_address(range, &mut rng), victim, 100);
+            let report = member.run_epoch((0..sample_count).map(draw_record)).report;
+            assert!(report.activity.flood_rates.contains_key(&vector));
+            list_votes(&report).into_iter().map(move |prefix| (index, prefix))
+        };
+        Vec::from_iter((0..2 * WINDOW_EPOCHS).flat_map(run_epoch))
+    };
+    let mut votes: Vec<_> = (0..member_count).into_par_iter().flat_map(run_member).collect();
+    votes.sort_unstable();
+    votes.chunk_by(|a, b| a == b).filter(|votes| votes.len() >= 3).count()
+}
+
+fn check_spoofed_floods(member_count: u64, ranges: &[&str], sample_count: u32) {
+    let cases = [Vector::Syn, Vector::Dns].into_iter().flat_map(|it| ranges.iter().map(move |range| (it, range)));
+    let counts = cases.map(|(vector, range)| (vector, range, count_false_releases(member_count, vector, range, sample_count)));
+    assert_eq!(Vec::from_iter(counts.filter(|case| case.2 > 0)), [], "sample_count={sample_count}");
+}
+
+const SPOOFED_RANGES: [&str; 6] =
+    ["0.0.0.0/0", "32.0.0.0/5", "45.0.0.0/8", "45.16.0.0/12", "45.16.0.0/16", "45.16.16.0/20"];
+
+#[test]
+fn spoofed_floods_at_40_members_release_nothing() {
+    check_spoofed_floods(40, &SPOOFED_RANGES, 2000);
+}
+
+#[test]
+#[ignore = "sends 350M records"]
+fn spoofed_floods_at_400_members_release_nothing() {
+    for sample_count in [2000, 10_000] {
+        check_spoofed_floods(400, &SPOOFED_RANGES, sample_count);
     }
 }

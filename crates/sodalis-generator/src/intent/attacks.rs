@@ -170,7 +170,7 @@ fn send_flood(meter: &mut Meter, packet: FlowRecord) {
 }
 
 fn send_tcp_flood(meter: &mut Meter, victim: Victim, tcp_flags: u8, totals: Range<f64>) {
-    const FLOW_COUNT: u32 = 16;
+    const FLOW_COUNT: u32 = 128;
     let rate = get_flood_rate(meter, totals) / f64::from(FLOW_COUNT);
     let syn = FlowRecord::new_tcp_syn(meter.get_host(1), victim.get_address(), 443);
     for index in 0..FLOW_COUNT {

@@ -1,0 +1,124 @@
+//! Flows that are older than their exporter, from their datagrams to the votes.
+
+use std::net::Ipv4Addr;
+
+use sodalis_detect::Counts;
+use sodalis_flow::{Decoder, ExporterPolicy, FlowRecord};
+use sodalis_sketch::Vector;
+
+use crate::flood_traffic::*;
+use crate::ordinary_senders::restore_version_2_window;
+use crate::traffic::*;
+
+const START_SECONDS: u32 = 1_800_000_000;
+const DESTINATION: Ipv4Addr = Ipv4Addr::new(198, 19, 5, 1);
+/// Of each sender.
+const SAMPLES_PER_SECOND: u32 = 80;
+
+/// The ID, length and value of an information element.
+type Field = (u16, usize, u128);
+
+fn encode_words(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_be_bytes()).collect()
+}
+
+/// Returns an IPFIX message with a GRE record that has `fields`, and the packets of `timeout_seconds`.
+fn encode_ipfix(seconds: u32, timeout_seconds: u32, fields: &[Field]) -> Vec<u8> {
+    let packets = u128::from(SAMPLES_PER_SECOND * timeout_seconds);
+    let fields = [fields, &[(4, 1, 47), (2, 4, packets), (34, 4, 1000)]].concat();
+    let (mut template, mut values) = (encode_words(&[256 << 16 | fields.len() as u32]), Vec::new());
+    for (id, length, value) in fields {
+        template.extend(encode_words(&[u32::from(id) << 16 | length as u32]));
+        values.extend(&value.to_be_bytes()[16 - length..]);
+    }
+    let sets = [(2, template), (256, values)]
+        .map(|(id, body)| [encode_words(&[id << 16 | (4 + body.len() as u32)]), body].concat())
+        .concat();
+    [encode_words(&[10 << 16 | (16 + sets.len() as u32), seconds, seconds, 1]), sets].concat()
+}
+
+fn create_addresses(source: Ipv4Addr) -> [Field; 2] {
+    [(8, 4, source.to_bits().into()), (12, 4, DESTINATION.to_bits().into())]
+}
+
+fn create_times(start_seconds: u32, end_seconds: u32) -> [Field; 2] {
+    [(150, 4, start_seconds.into()), (151, 4, end_seconds.into())]
+}
+
+
+/// Returns the listed hosts of each of 60 epochs. Four senders are exported every `timeout_seconds`, in
+/// the datagrams that `encode_datagram` returns for a source and a Unix time. From
+/// `first_flood_index` on, the exporter also has a flood from 45.0.0.0/8.
+fn list_epoch_hosts(
+    mut member: Member,
+    timeout_seconds: u32,
+    first_flood_index: u32,
+    encode_datagram: &dyn Fn(Ipv4Addr, u32) -> Vec<u8>,
+) -> Vec<Vec<String>> {
+    let mut decoder = Decoder::new(ExporterPolicy::new(Vec::new()));
+    let run_epoch = |epoch_index: u32| {
+        let flood_count = 6 * u8::from(epoch_index >= first_flood_index);
+        let mut records = create_senders(Vector::Gre, 45, flood_count, 200_000);
+        records.iter_mut().for_each(|record| record.dst_addr = DESTINATION.into());
+        for offset in 0..EPOCH_SECONDS {
+            let seconds = START_SECONDS + epoch_index * EPOCH_SECONDS + offset;
+            for index in
+                (0..6u32).filter(|index| (seconds + 4 * index).is_multiple_of(timeout_seconds))
+            {
+                let datagram = encode_datagram(Ipv4Addr::new(47, index as u8, 0, 7), seconds);
+                let (exporter, millis) = (([127, 0, 0, 1], 2055).into(), 1000 * u64::from(seconds));
+                decoder.decode_datagram(exporter, millis, &datagram, &mut records).unwrap();
+            }
+        }
+        let mut counts = Counts::default();
+        for records in records.chunks(3) {
+            member.counter.add_records(records);
+            counts.merge_counts(member.counter.take_counts());
+        }
+        let bytes = postcard::to_stdvec(&counts).unwrap();
+        member.detector.add_counts(&postcard::from_bytes(&bytes).unwrap());
+        list_hosts(&run_records(&mut member, []))
+    };
+    (0..60).map(run_epoch).collect()
+}
+
+#[test]
+fn deltas_that_keep_their_start_are_learned_from_a_new_exporter_and_after_an_upgrade() {
+    for create in [create_member, restore_version_2_window] {
+        for timeout in [1, 5, 7, 10, 15, 30, 60] {
+            let encode = |source, seconds| {
+                let times = create_times(START_SECONDS - 86_400, seconds);
+                encode_ipfix(seconds, timeout, &[create_addresses(source), times].concat())
+            };
+            for (index, hosts) in list_epoch_hosts(create(), timeout, 50, &encode).iter().enumerate() {
+                let expected = (0..6 * u8::from(index >= 50)).map(|it| format!("45.{it}.0.7"));
+                assert_eq!(*hosts, Vec::from_iter(expected), "timeout={timeout} index={index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn flood_of_deltas_that_keep_a_start_after_the_warm_up_is_listed() {
+    let start_seconds = START_SECONDS + 4 * EPOCH_SECONDS;
+    let encode = |source, seconds| {
+        let mut fields =
+            [create_addresses(source), create_times(start_seconds.min(seconds), seconds)];
+        if seconds <= start_seconds {
+            // Until then, the exporter has only traffic to another network.
+            fields[0][1].2 = 11 << 24;
+        }
+        encode_ipfix(seconds, 5, &fields.concat())
+    };
+    let epochs = list_epoch_hosts(create_member(), 5, u32::MAX, &encode);
+    assert_eq!(Vec::from_iter(epochs[5..].iter().map(Vec::len)), [6; 55]);
+}
+
+#[test]
+fn records_without_times_are_learned_after_an_upgrade() {
+    for timeout in [10, 30, 60] {
+        let encode = |source, seconds| encode_ipfix(seconds, timeout, &create_addresses(source));
+        let epochs = list_epoch_hosts(restore_version_2_window(), timeout, u32::MAX, &encode);
+        assert_eq!(epochs.concat(), [""; 0], "timeout={timeout}");
+    }
+}
