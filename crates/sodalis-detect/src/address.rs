@@ -41,7 +41,6 @@ pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
     /// Returns the leading bits of the /24 or /48 that contains `address`.
     fn get_destination_prefix(address: Self::Address) -> u64;
 
-
     /// Returns the XOR of the bytes of `address`. It is injective within an IPv4 /24.
     fn fold_address(address: Self::Address) -> u8 {
         bytemuck::bytes_of(&address).iter().fold(0, |folded, byte| folded ^ byte)

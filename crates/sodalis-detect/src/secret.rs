@@ -33,7 +33,6 @@ impl NoiseKey {
         (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()
     }
 
-
     /// Returns a value of `range` for `limit`. Ordinary traffic counts towards it, so a prober could
     /// measure that against a known one. A third is constant, so that it cannot be averaged out. The rest
     /// is new at each `time`, because probing with and without the ordinary traffic cancels a constant.

@@ -212,7 +212,10 @@ impl Rules {
             bucket_count: MAX_PACKET_AGE_SECONDS.div_ceil(epoch_seconds).max(2),
             lowest_flood_threshold: Volume {
                 packets: min_rate as f32,
-                bytes: match consortium.flood_min_bits_per_second { 0 => f32::INFINITY, bits => bits as f32 / 8.0 },
+                bytes: match consortium.flood_min_bits_per_second {
+                    0 => f32::INFINITY,
+                    bits => bits as f32 / 8.0,
+                },
             } * epoch_seconds as f32,
             vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
@@ -249,7 +252,6 @@ impl Rules {
         }
     }
 
-
     /// Returns the excess in an epoch at which `destination` is flooded. An override applies to every
     /// prefix that it overlaps, and to a region only if it covers all of it.
     pub fn get_flood_threshold<F: AddressFamily>(&self, destination: Destination) -> Volume {
@@ -262,10 +264,10 @@ impl Rules {
         let rate = (self.overrides.iter().filter(is_matching))
             .max_by_key(|entry| (entry.prefix.prefix_len(), entry.flood_min_packets_per_second))
             .map_or(self.flood_min_packets_per_second, |entry| entry.flood_min_packets_per_second);
-        let (packets, lowest) = (rate as f32 * self.epoch_seconds as f32, self.lowest_flood_threshold);
- Volume { packets, bytes: lowest.bytes * (packets / lowest.packets) }
+        let (packets, lowest) =
+            (rate as f32 * self.epoch_seconds as f32, self.lowest_flood_threshold);
+        Volume { packets, bytes: lowest.bytes * (packets / lowest.packets) }
     }
-
 
     pub fn get_max_row_count<F: AddressFamily>(&self) -> usize {
         self.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>()

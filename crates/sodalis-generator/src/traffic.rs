@@ -207,9 +207,11 @@ impl Traffic {
                 observation.has_record_per_packet =
                     is_spoofed && vector == Vector::Syn && member.active_timeout_epochs == 1;
                 // A warm-up would learn such a sender as ordinary.
-                let seconds = epoch.saturating_sub(self.parameters.first_epoch) * u64::from(self.parameters.epoch_seconds);
+                let seconds = epoch.saturating_sub(self.parameters.first_epoch)
+                    * u64::from(self.parameters.epoch_seconds);
                 let is_subthreshold = vector.is_direct()
-                    && !is_spoofed && seconds >= MAX_WARM_UP_SECONDS
+                    && !is_spoofed
+                    && seconds >= MAX_WARM_UP_SECONDS
                     && draw(0, 8) == 0;
                 counts[0] = if is_subthreshold {
                     FLOOD_MIN_PACKETS - 1

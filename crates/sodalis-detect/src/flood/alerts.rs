@@ -41,18 +41,16 @@ impl LargeSurges {
             .filter(is_large)
             .map(|(&key, _)| (key, Default::default()))
             .collect();
-        for Senders { senders, rows, .. } in partitions {
+        for Senders { senders, rows, real_traffic, .. } in partitions {
+            for (key, buckets) in real_traffic {
+                parts.entry(*key).and_modify(|[_, real]| real.merge_buckets(buckets));
+            }
             for sender in senders {
                 let is_usual = sender.growth > 0.0 && sender.growth <= MIN_GROWTH;
                 for row in &rows[sender.rows.clone()] {
-                    let Some([legitimate, real]) = parts.get_mut(&row.get_key()) else { continue };
                     let is_connection = row.purpose == Purpose::Segment && sender.has_mixed_flags;
-                    let is_legitimate = is_usual || sender.carries_data || is_connection;
-                    for (buckets, is_part) in [(legitimate, is_legitimate), (real, sender.is_host)]
-                    {
-                        if is_part {
-                            buckets.add_volume(row.get_volume(), row.get_span(), row.is_current());
-                        }
+                    if is_usual || sender.carries_data || is_connection {
+                        parts.entry(row.get_key()).and_modify(|[it, _]| row.add_to_buckets(it));
                     }
                 }
             }

@@ -15,8 +15,13 @@ use super::shapes::{MIN_GROWTH, Shape, Verdict, judge_rows};
 use crate::address::AddressFamily;
 use crate::count::classify::FIRST_EPHEMERAL_PORT;
 
-/// Innocent senders raise the requirements if there is one for this many suspects.
-const MAX_SUSPECTS_PER_INNOCENT: u32 = 32;
+/// The suspects on whom one innocent sender, and one slow sender, casts doubt. If that covers all
+/// suspects of a group, only the certain ones count.
+const DOUBTS_PER_INNOCENT: u32 = 32;
+const DOUBTS_PER_SLOW_SENDER: u32 = 2;
+/// A kind of reflector joins the flood of other kinds if it has this load, or this many senders.
+const MIN_JOINING_LOAD: f32 = 1.0 / 16.0;
+const MIN_JOINING_SENDER_COUNT: u32 = 6;
 /// The sources with one UDP source port from which they are reflectors however little each sends,
 /// and the same for a port of [`is_stream_port`].
 const MIN_REFLECTOR_COUNT: u32 = 64;
@@ -46,13 +51,14 @@ impl Scope {
         if self == Self::Region { row.get_key().to_region::<F>() } else { row.get_key() }
     }
 
-
     /// Returns whether the flood of the prefix of `row` is aimed at this target: at the addresses that
-    /// surge, or without any at the whole prefix.
+    /// surge, and at the whole prefix if those get less than half of it.
     fn is_flood_target<F: AddressFamily>(self, row: &FloodRow<F>, surges: &Surges) -> bool {
         match self {
             Self::Address => surges.by_key.contains_key(&row.get_address_key()),
-            Self::Prefix => !surges.targeted.contains(&row.get_key()),
+            Self::Prefix => surges.address_excess.get(&row.get_key()).is_none_or(|&packets| {
+                packets < surges.by_key[&row.get_key()].excess.packets / 2.0
+            }),
             Self::Region => false,
         }
     }
@@ -87,7 +93,7 @@ impl Suspects {
 struct Group {
     /// Whether the target is flooded with the vector even without these senders.
     is_flooded: bool,
-    innocent_count: u32,
+    doubt_count: u32,
     uncertain: Suspects,
     certain: Suspects,
 }
@@ -117,7 +123,7 @@ pub fn attribute_floods<F: AddressFamily>(
         for (key, part) in surveys.iter().flat_map(|(groups, _)| groups) {
             let group = groups.entry(*key).or_default();
             group.is_flooded |= part.is_flooded;
-            group.innocent_count += part.innocent_count;
+            group.doubt_count += part.doubt_count;
             group.uncertain.merge_suspects(&part.uncertain);
             group.certain.merge_suspects(&part.certain);
         }
@@ -126,9 +132,13 @@ pub fn attribute_floods<F: AddressFamily>(
             for Suspect { key, rows, is_certain } in suspects {
                 if floods.get(&key).is_some_and(|&needs_certainty| is_certain || !needs_certainty) {
                     for index in rows {
- let row = &senders.rows[index];
- if std::mem::replace(&mut senders.is_attributed[index], true) { continue; }
-                        let vector = attributed.entry(scope.get_key(row)).or_insert(row.get_reported_vector());
+                        let row = &senders.rows[index];
+                        if std::mem::replace(&mut senders.is_attributed[index], true) {
+                            continue;
+                        }
+                        let vector = attributed
+                            .entry(scope.get_key(row))
+                            .or_insert(row.get_reported_vector());
                         *vector = row.get_reported_vector().max(*vector);
                     }
                 }
@@ -160,13 +170,23 @@ fn find_groups<F: AddressFamily>(
             rows.extend(open_indices.map(|index| senders.rows[index]));
             let Some(first) = rows.first() else { continue };
             let (target, vector) = get_target(first);
+            // Sampling hides the first fragments of some other senders with the same traffic.
+            if rows.iter().any(|row| row.is_fragment() && !row.vector.is_reflection()) {
+                let key = (target, Vector::Fragment, Shape::Amplified);
+                groups.entry(key).or_default().doubt_count += DOUBTS_PER_INNOCENT;
+            }
             let surge = scope.find_surge(first, context);
             let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
             let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
             match judge_rows(&rows, sender, scope == Scope::Address, context) {
                 Verdict::Unknown => {}
                 Verdict::Innocent(shape) => {
-                    groups.entry((target, vector, shape)).or_default().innocent_count += 1;
+                    groups.entry((target, vector, shape)).or_default().doubt_count +=
+                        DOUBTS_PER_INNOCENT;
+                }
+                Verdict::Slow(shape) => {
+                    groups.entry((target, vector, shape)).or_default().doubt_count +=
+                        DOUBTS_PER_SLOW_SENDER
                 }
                 Verdict::Suspect { shape, .. }
                     if is_trusted || (is_initial && !shape.is_unambiguous()) => {}
@@ -220,9 +240,8 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
     let mut reflected_loads = HashMap::<u128, f32>::default();
     let mut candidates = Vec::new();
     for (key @ (target, _, shape), group) in groups {
-        let Group { is_flooded, innocent_count, uncertain, certain: mut suspects } = group;
-        let needs_certainty = innocent_count.saturating_mul(MAX_SUSPECTS_PER_INNOCENT)
-            >= suspects.count + uncertain.count;
+        let Group { is_flooded, doubt_count, uncertain, certain: mut suspects } = group;
+        let needs_certainty = doubt_count >= suspects.count + uncertain.count;
         if !needs_certainty {
             suspects.merge_suspects(&uncertain);
         }
@@ -232,6 +251,9 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
         let peak = suspects.load.find_peak();
         let load =
             if is_flooded && shape.is_unambiguous() { 1.0 } else { peak.packets.max(peak.bytes) };
+        if load < MIN_JOINING_LOAD && suspects.count < MIN_JOINING_SENDER_COUNT {
+            continue;
+        }
         if shape.is_reflection() {
             *reflected_loads.entry(target).or_default() += load;
         }
@@ -244,13 +266,15 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
 }
 
 /// Recognizes reflection on any port: many new sources send to one address from one UDP port.
+/// As many new GRE senders are too many for tunnels.
 fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
     // Peers and VPN clients share a source port too, but they send to a port of their protocol.
     let find_key = |row: &FloodRow<F>| {
         let is_peer = row.source_port == row.port
             || [row.source_port, row.port].into_iter().any(is_peer_port)
             || [row.source_port, row.port].into_iter().all(is_stream_port);
-        (row.vector == Vector::Udp && !is_peer).then_some((row.destination, row.source_port))
+        ((row.vector == Vector::Udp && !is_peer) || row.vector == Vector::Gre)
+            .then_some((row.destination, row.source_port))
     };
     // The number of sources, and the last of them.
     let mut counts = HashMap::<_, (u32, Option<u64>)>::default();
@@ -271,7 +295,9 @@ fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
             true => MIN_STREAM_PORT_REFLECTOR_COUNT,
             false => MIN_REFLECTOR_COUNT,
         };
-        if count >= min_count {
+        if row.vector == Vector::Gre {
+            row.purpose = if count >= min_count { Purpose::Unserved } else { row.purpose };
+        } else if count >= min_count {
             (row.vector, row.purpose) = (Vector::UdpReflection, Purpose::Answer);
         } else if row.source_port < FIRST_EPHEMERAL_PORT {
             row.vector = Vector::UdpReflection;

@@ -36,7 +36,7 @@ pub enum Purpose {
     Lookup,
     /// TCP from the middle of a connection.
     Segment,
-    /// TCP that shows by itself that a connection carried data.
+    /// A record that shows by itself that a connection carried data.
     Connection,
     /// The payload of an unknown application or tunnel.
     Datagram,
@@ -56,7 +56,6 @@ impl Purpose {
         Self::Datagram,
         Self::Session,
     ];
-
 }
 
 /// Returns the mean length of the packets of `record`, or 0 if it has no byte count.
@@ -124,8 +123,15 @@ fn classify_udp((source_port, port): (u16, u16), packet_bytes: u16) -> (Vector, 
         None if is_reflector_port(source_port) && port != source_port => {
             (Vector::UdpReflection, Purpose::Answer)
         }
+        // VXLAN and Geneve vary their source port by design.
+        _ if matches!(port, 4789 | 6081) => (Vector::Udp, Purpose::Connection),
         // Game servers are a common target, so only the traffic from them is excused.
-        _ if STEAM_PORTS.contains(&port) && !is_peer_port(source_port) => (Vector::Udp, Purpose::Datagram),
+        _ if STEAM_PORTS.contains(&port)
+            && !is_peer_port(source_port)
+            && !is_stream_port(source_port) =>
+        {
+            (Vector::Udp, Purpose::Datagram)
+        }
         _ if [source_port, port].into_iter().any(|it| is_stream_port(it) || is_peer_port(it)) => {
             (Vector::Udp, Purpose::Session)
         }
@@ -169,11 +175,12 @@ fn is_reflector_port(port: u16) -> bool {
 }
 
 /// Returns whether UDP `port` belongs to a VPN, a tunnel, a media relay or a game server: IKE,
-/// OpenVPN, L2TP, GTP, TURN, IPsec, VXLAN, Geneve, Zoom, Google Meet, Steam or WireGuard.
+/// OpenVPN, L2TP, GTP, TURN, IPsec, Zoom, Google Meet, Steam or WireGuard.
 #[inline]
 pub fn is_stream_port(port: u16) -> bool {
-    matches!(port, 500 | 1194 | 1701 | 2152 | 3478..=3481 | 4500 | 4789 | 6081 | 8801..=8810)
-        || matches!(port, 19_302..=19_309 | 51_820) || STEAM_PORTS.contains(&port)
+    matches!(port, 500 | 1194 | 1701 | 2152 | 3478..=3481 | 4500 | 8801..=8810)
+        || matches!(port, 19_302..=19_309 | 51_820)
+        || STEAM_PORTS.contains(&port)
 }
 
 /// Returns whether many legitimate peers or game clients all send from UDP `port`.

@@ -20,7 +20,7 @@ const MIN_ADDRESS_SURGE: f32 = 1.0 / 2.0;
 /// The traffic of a prefix, in thresholds, from which its addresses are counted too.
 const MIN_BUSY_PREFIX: f32 = 1.0 / 8.0;
 /// The largest part of itself by which a baseline falls in one time constant, so that it outlasts a pause.
-const MAX_FALL: f32 = 1.0 / 4.0;
+const MAX_FALL: f32 = 1.0 / 8.0;
 /// The most by which a baseline rises in one time constant, in thresholds, while a flood has
 /// reported sources. A lasting change of legitimate traffic must become ordinary in the end.
 pub const MAX_ATTRIBUTED_RISE: f32 = 1.0 / 64.0;
@@ -113,8 +113,8 @@ pub struct Surge {
 #[derive(Default)]
 pub struct Surges {
     pub by_key: HashMap<TrafficKey, Surge>,
-    /// The prefixes and vectors in which an address surges.
-    pub targeted: HashSet<TrafficKey>,
+    /// For each prefix and vector, the excess packets of its surging addresses.
+    pub address_excess: HashMap<TrafficKey, f32>,
     prefixes: HashSet<u64>,
     regions: HashSet<u64>,
 }
@@ -195,23 +195,28 @@ impl Destinations {
 
     /// Returns the packets of the baseline of `key`, or those of the open epoch if they are more.
     #[inline(always)]
-    fn add_to_key<F: AddressFamily>(&mut self, key: TrafficKey, row: &FloodRow<F>, rules: &Rules) -> f32 {
+    fn add_to_key<F: AddressFamily>(
+        &mut self,
+        key: TrafficKey,
+        row: &FloodRow<F>,
+        rules: &Rules,
+    ) -> f32 {
         if self.traffic.len() * KEY_BYTES >= rules.get_budget_bytes(Structure::Destinations)
             && !self.traffic.contains_key(&key)
         {
             self.evict_lighter_half();
         }
         let traffic = self.traffic.entry(key).or_default();
-        traffic.buckets.add_volume(row.get_volume(), row.get_span(), true);
+        row.add_to_buckets(&mut traffic.buckets);
         traffic.samples += row.samples;
         traffic.packets += row.estimated_packets;
         if row.is_initial() {
             let create_warm_up =
                 || WarmUp { added: Some(Volume::ZERO), ..WarmUp::default() }.into();
             let warm_up = traffic.warm_up.get_or_insert_with(create_warm_up);
-            warm_up.buckets.add_volume(row.get_volume(), row.get_span(), true);
+            row.add_to_buckets(&mut warm_up.buckets);
         }
- traffic.packets.max(traffic.baseline.packets)
+        traffic.packets.max(traffic.baseline.packets)
     }
 
     #[cold]
@@ -246,7 +251,7 @@ impl Destinations {
         let mut surges = Surges::default();
         let lowest_threshold = rules.lowest_flood_threshold * MIN_NOISE_FACTOR;
         let has_samples = |(_, it): &(_, &Traffic)| it.samples >= rules.get_direct_min_samples();
-for (&key, traffic) in self.traffic.iter().filter(has_samples) {
+        for (&key, traffic) in self.traffic.iter().filter(has_samples) {
             let peak = traffic.buckets.find_peak();
             let warm_up = traffic.warm_up.as_deref();
             let initial_packets = warm_up.map_or(0.0, |it| it.buckets.find_peak().packets);
@@ -262,7 +267,8 @@ for (&key, traffic) in self.traffic.iter().filter(has_samples) {
             let noise_factor = (1.0 + noise as f32 / nominal.packets).max(MIN_NOISE_FACTOR);
             let threshold = nominal * noise_factor;
             let excess = peak - traffic.baseline - traffic.compute_initial_rise(key, nominal);
-            let is_prefix_vector = key.get_vector().is_some() && matches!(destination, Destination::Prefix(_));
+            let is_prefix_vector =
+                key.get_vector().is_some() && matches!(destination, Destination::Prefix(_));
             let min_fraction = match destination {
                 Destination::Address(..) => MIN_ADDRESS_SURGE,
                 _ if is_prefix_vector && rules.has_baselines() => MIN_PREFIX_SURGE,
@@ -273,21 +279,22 @@ for (&key, traffic) in self.traffic.iter().filter(has_samples) {
             if excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
                 continue;
             }
-            let (leader, lead) = traffic.majority;
             let surge = Surge {
                 excess,
                 threshold,
                 noise_factor,
-                main_address: (lead >= excess.packets / 2.0).then_some(leader),
                 initial_packets,
                 trusts_warm_up: initial_packets.is_none()
                     && warm_up.is_none_or(|warm_up| warm_up.added.is_some()),
             };
             surges.by_key.insert(key, surge);
             match destination {
-                Destination::Address(index, _) => surges.targeted.insert(TrafficKey::new(Destination::Prefix(index), key.get_vector())),
-                Destination::Prefix(index) => surges.prefixes.insert(index),
-                Destination::Region(index) => surges.regions.insert(index),
+                Destination::Address(index, _) => {
+                    let key = TrafficKey::new(Destination::Prefix(index), key.get_vector());
+                    *surges.address_excess.entry(key).or_default() += excess.packets;
+                }
+                Destination::Prefix(index) => _ = surges.prefixes.insert(index),
+                Destination::Region(index) => _ = surges.regions.insert(index),
             };
         }
         surges
@@ -318,6 +325,7 @@ for (&key, traffic) in self.traffic.iter().filter(has_samples) {
         self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
         self.traffic.retain(|&key, traffic| {
             let threshold = rules.get_flood_threshold::<F>(key.get_destination());
+            (traffic.samples, traffic.packets) = (0.0, 0.0);
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
             // The buckets from before a warm-up lack its exporter's traffic.
@@ -325,7 +333,9 @@ for (&key, traffic) in self.traffic.iter().filter(has_samples) {
             let max_rise = threshold * traffic.rise_limit.map_or(f32::INFINITY, |limit| limit.0);
             for bucket in traffic.buckets.open_epoch(bucket_count) {
                 let min_change = traffic.baseline * if can_fall { -MAX_FALL } else { 0.0 };
-                let change = (bucket - traffic.baseline).combine_with(max_rise, f32::min).combine_with(min_change, f32::max);
+                let change = (bucket - traffic.baseline)
+                    .combine_with(max_rise, f32::min)
+                    .combine_with(min_change, f32::max);
                 traffic.baseline += change * weight;
             }
             traffic.warm_up.take_if(|warm_up| {

@@ -105,7 +105,7 @@ impl FloodDetector {
             self.ipv4.restore_state(saved.ipv4);
             self.ipv6.restore_state(saved.ipv6);
             self.feeds = saved.feeds;
- self.record_loss();
+            self.record_loss();
         }
     }
 }

@@ -63,11 +63,13 @@ impl<F: AddressFamily> Partition<F> {
             let rows = rows.iter().filter(|row| row.is_current());
             // Most hosts with a single sample never return. Only a server's are worth an entry, because
             // two of them could make it a reflector.
-            let is_reply = |row: &FloodRow<F>| matches!(row.purpose, Purpose::Amplified | Purpose::Answer);
-            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0 && !rows.clone().any(is_reply) {
+            let is_reply =
+                |row: &FloodRow<F>| matches!(row.purpose, Purpose::Amplified | Purpose::Answer);
+            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0 && !rows.clone().any(is_reply)
+            {
                 return;
             }
-if self.held_votes.contains_prefix(prefix) {
+            if self.held_votes.contains_prefix(prefix) {
                 rates.forget_prefix(prefix.index);
             } else {
                 rates.learn_rows(prefix.index, rows, context);

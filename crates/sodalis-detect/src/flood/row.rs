@@ -2,7 +2,7 @@
 
 use sodalis_sketch::Vector;
 
-use super::buckets::{Span, TICKS_PER_EPOCH, Volume};
+use super::buckets::{Buckets, Span, TICKS_PER_EPOCH, Volume};
 use super::classify::Purpose;
 use super::destinations::{Destination, TrafficKey};
 use crate::address::AddressFamily;
@@ -110,9 +110,9 @@ impl<F: AddressFamily> FloodRow<F> {
         self.age == 0
     }
 
-    /// Returns whether it arrived in the open epoch, and began before its feed's warm-up ended.
+    /// Returns whether it began before its feed's warm-up ended.
     pub fn is_initial(&self) -> bool {
-        self.flags & IS_INITIAL != 0 && self.is_current()
+        self.flags & IS_INITIAL != 0
     }
 
     pub fn has_unused_destination(&self) -> bool {
@@ -128,6 +128,10 @@ impl<F: AddressFamily> FloodRow<F> {
     pub fn get_volume(&self) -> Volume {
         let packets = self.estimated_packets;
         Volume { packets, bytes: packets * f32::from(self.packet_bytes) }
+    }
+
+    pub fn add_to_buckets(&self, buckets: &mut Buckets) {
+        buckets.add_volume(self.get_volume(), self.get_span(), self.is_current());
     }
 
     pub fn get_destination_prefix(&self) -> u64 {
@@ -146,10 +150,15 @@ impl<F: AddressFamily> FloodRow<F> {
 
     /// Returns the vector in its votes. A reflector's later fragments need a rate limit of their own.
     pub fn get_reported_vector(&self) -> Vector {
-        match self.counted_vector {
-            Some(Vector::Fragment) if self.vector.is_reflection() => Vector::Fragment,
-            _ => self.vector,
+        if self.is_fragment() && self.vector.is_reflection() {
+            Vector::Fragment
+        } else {
+            self.vector
         }
+    }
+
+    pub fn is_fragment(&self) -> bool {
+        self.counted_vector == Some(Vector::Fragment)
     }
 
     /// The rows of a host are ordered by this.

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
 use sodalis_sketch::Vector;
 
+use super::buckets::Buckets;
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
+use super::destinations::TrafficKey;
 use super::noise::{RaisedFloors, visit_sources};
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
@@ -23,7 +26,7 @@ pub struct Sender {
     /// Its rate divided by its usual rate, which is infinite for an unknown sender and 0 for an
     /// allowlisted one.
     pub growth: f32,
-    /// Whether some of its traffic belongs to a warm-up, so that its usual rate may lack that.
+    /// Whether its latest traffic belongs to a warm-up, so that its usual rate may lack that.
     pub is_initial: bool,
     pub carries_data: bool,
     /// Whether it sends TCP packets of several kinds, as connections do.
@@ -38,6 +41,8 @@ pub struct Senders<F: AddressFamily> {
     pub rows: Vec<FloodRow<F>>,
     /// For each of `rows`, whether it is part of a flood.
     pub is_attributed: Vec<bool>,
+    /// The traffic of the hosts and sources that recur too often to be spoofed.
+    pub real_traffic: HashMap<TrafficKey, Buckets>,
     pub raised_floors: RaisedFloors,
 }
 
@@ -54,8 +59,15 @@ impl<F: AddressFamily> Senders<F> {
         visit_sources(rows, count_dropped, |rows, floors| {
             senders.raised_floors.add_source(floors, rules.get_direct_min_samples());
             light_rows.clear();
+            let is_real = |rows: &[_], floor: f32| floors.is_reached(rows, floor.max(2.0));
+            let is_source_real = is_real(rows, floors.source);
             for rows in split_by_prefix(rows, 0) {
                 let (host, samples) = (rows[0].get_host(), sum_samples(rows));
+                if is_source_real || is_real(rows, floors.host) {
+                    rows.iter().for_each(|row| {
+                        row.add_to_buckets(senders.real_traffic.entry(row.get_key()).or_default())
+                    });
+                }
                 // A few control packets are no flood, but they may add up within their source.
                 let min_samples = match rows.iter().all(|row| row.purpose == Purpose::Control) {
                     true => rules.get_direct_min_samples(),
@@ -93,7 +105,8 @@ impl<F: AddressFamily> Senders<F> {
         is_host: bool,
         get_usual_packets: impl Fn(bool) -> f32,
     ) {
-        let is_initial = rows.iter().any(FloodRow::is_initial);
+        let latest_age = rows.iter().map(|row| row.age).min();
+        let is_initial = rows.iter().any(|row| row.is_initial() && Some(row.age) == latest_age);
         let start = self.rows.len();
         self.rows.extend_from_slice(rows);
         let rows = &mut self.rows[start..];
@@ -135,15 +148,15 @@ fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
         return;
     }
     let firsts =
-        rows.iter().filter(|it| !is_fragment(it) && (it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES || it.vector == Vector::Syn));
+        rows.iter().filter(|it| !is_fragment(it) && it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES);
     let first_samples: f32 = firsts.clone().map(|row| row.samples).sum();
     let heaviest = firsts.max_by(|a, b| a.get_volume().bytes.total_cmp(&b.get_volume().bytes));
     if let Some(&first) = heaviest
         && first_samples * MAX_FRAGMENTS_PER_DATAGRAM >= fragment_samples
     {
         for row in rows.iter_mut().filter(|row| is_fragment(row)) {
-            (row.vector, row.purpose, row.source_port) =
-                (first.vector, first.purpose, first.source_port);
+            (row.vector, row.purpose) = (first.vector, first.purpose);
+            (row.source_port, row.port) = (first.source_port, first.port);
         }
     }
 }

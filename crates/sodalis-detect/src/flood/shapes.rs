@@ -64,9 +64,9 @@ impl Shape {
     pub fn get_requirements(self) -> Requirements {
         let (min_rate, min_growth, min_samples_among_innocents, min_sender_count, min_load) =
             match self {
-                Self::Control => (1.0, MIN_GROWTH, 2.0, 1, 0.25),
+                Self::Control => (1.0, MIN_GROWTH, 4.0, 1, 0.25),
                 Self::Unserved => (1.0, MIN_GROWTH, 2.0, 6, 0.25),
-                Self::Amplified => (0.02, MIN_GROWTH, 1.0, 1, 0.25),
+                Self::Amplified => (0.02, MIN_GROWTH, 2.0, 1, 0.25),
                 Self::Answers => (0.02, MIN_GROWTH, 10.0, 6, 0.25),
                 Self::Lookups => (100.0, MIN_AMBIGUOUS_GROWTH, 10.0, 1, 2.0),
                 Self::ManyFlows => (1.0, MIN_AMBIGUOUS_GROWTH, 10.0, 1, 0.5),
@@ -98,6 +98,8 @@ pub enum Verdict {
     /// Legitimate traffic. It raises the requirements for the suspects of this shape and target,
     /// because sampling hides the same signs of innocence in some other senders.
     Innocent(Shape),
+    /// Too slow for its shape. A crowd of such senders raises the requirements in the same way.
+    Slow(Shape),
     /// `is_certain` is whether it meets those higher requirements.
     Suspect { shape: Shape, is_certain: bool },
 }
@@ -138,7 +140,7 @@ impl Flows {
 
 /// Returns whether the packets of `rows`, except later fragments, all have about one length.
 fn has_uniform_length<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
-    let rows = rows.iter().filter(|row| row.get_key().get_vector() != Some(Vector::Fragment));
+    let rows = rows.iter().filter(|row| !row.is_fragment());
     let lengths = rows.map(|row| row.packet_bytes);
     lengths.clone().max().unwrap_or(0) - lengths.min().unwrap_or(0) <= MAX_UNIFORM_DIFFERENCE_BYTES
 }
@@ -156,7 +158,8 @@ fn find_main_purpose<F: AddressFamily>(rows: &[FloodRow<F>]) -> Purpose {
 /// few source ports, or small packets. A tunnel has few destinations.
 fn is_spray<F: AddressFamily>(rows: &[FloodRow<F>], purpose: Purpose, flows: &Flows) -> bool {
     if rows[0].vector == Vector::Gre {
-        return rows.chunk_by(|a, b| ({ a.destination }) == { b.destination }).count() >= MANY_FLOWS;
+        return rows.chunk_by(|a, b| ({ a.destination }) == { b.destination }).count()
+            >= MANY_FLOWS;
     }
     let is_large = purpose == Purpose::Datagram && rows[0].packet_bytes >= MIN_SPRAYED_PACKET_BYTES;
     (is_large || purpose == Purpose::Segment)
@@ -172,6 +175,12 @@ fn find_shape<F: AddressFamily>(rows: &[FloodRow<F>], is_one_address: bool) -> O
         Purpose::Control => return Some(Shape::Control),
         Purpose::Unserved => return Some(Shape::Unserved),
         Purpose::Amplified => return Some(Shape::Amplified),
+        // Game servers share an unknown port too, but their players have many addresses.
+        Purpose::Answer
+            if !is_one_address && rows[0].get_key().get_vector() == Some(Vector::Udp) =>
+        {
+            return None;
+        }
         Purpose::Answer => return Some(Shape::Answers),
         Purpose::Connection => return None,
         _ => Flows::from_rows(rows),
@@ -236,6 +245,7 @@ pub fn judge_rows<F: AddressFamily>(
             Shape::Stream => packets >= 4.0 * min_packets,
             _ => {
                 samples >= requirements.min_samples_among_innocents * rules.get_direct_min_samples()
+                    && !sender.has_mixed_flags
                     && (shape != Shape::Amplified || has_uniform_length(rows))
             }
         };
@@ -245,6 +255,7 @@ pub fn judge_rows<F: AddressFamily>(
             // The target is a resolver, and some of its answers are large.
             Shape::Lookups => Verdict::Innocent(Shape::Amplified),
             // The target receives streams, and some of them are fast.
+            Shape::Stream if packets < min_packets => Verdict::Slow(Shape::Stream),
             Shape::Stream => Verdict::Innocent(Shape::Stream),
             _ => Verdict::Unknown,
         }

@@ -87,8 +87,13 @@ impl<F: AddressFamily> FloodTable<F> {
         let mut block_samples = [0_f32; MAX_NOISY_BLOCK_COUNT];
         let (hasher, mask) = (FixedState::with_seed(seed), samples.len() - 1);
         let get_indices = |row: &FloodRow<F>| {
-            let [host, source] = [row.get_host(), row.get_source()].map(|it| hasher.hash_one(it) as usize & mask);
-            [host, source, (row.get_host() >> get_block_shift::<F>()) as usize % MAX_NOISY_BLOCK_COUNT]
+            let [host, source] =
+                [row.get_host(), row.get_source()].map(|it| hasher.hash_one(it) as usize & mask);
+            [
+                host,
+                source,
+                (row.get_host() >> get_block_shift::<F>()) as usize % MAX_NOISY_BLOCK_COUNT,
+            ]
         };
         for row in &self.rows {
             let [host, source, block] = get_indices(row);
@@ -101,8 +106,10 @@ impl<F: AddressFamily> FloodTable<F> {
             let ([host, source, block], is_surging) = (get_indices(row), surges.covers_row(row));
             let cutoff = cutoffs[usize::from(is_surging)];
             // The light hosts of a source stay if it has far more of them than its neighbours.
-            let source_cutoff = 6.0 * cutoff + 3.0 * block_samples[block] / SOURCES_PER_BLOCK as f32;
-            let is_dropped = samples[host][0] <= cutoff && (!is_surging || samples[source][1] <= source_cutoff);
+            let source_cutoff =
+                6.0 * cutoff + 3.0 * block_samples[block] / SOURCES_PER_BLOCK as f32;
+            let is_dropped =
+                samples[host][0] <= cutoff && (!is_surging || samples[source][1] <= source_cutoff);
             if is_dropped && is_surging {
                 dropped_count += 1;
                 max_dropped_samples = max_dropped_samples.max(samples[host][0]);
@@ -120,7 +127,7 @@ impl<F: AddressFamily> FloodTable<F> {
             self.fold_rows(max_row_count.max(1));
         }
         self.rows.shrink_to(self.rows.len() * 2);
-(dropped_count, max_dropped_samples)
+        (dropped_count, max_dropped_samples)
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one

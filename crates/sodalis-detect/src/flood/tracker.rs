@@ -12,7 +12,7 @@ use super::attribution::attribute_floods;
 use super::buckets::Volume;
 use super::contacts::Contacts;
 use super::destinations::{
-    Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, Surges, TrafficKey,
+    Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, Surges, TrafficKey,
 };
 use super::noise::RaisedFloors;
 use super::partition::{
@@ -97,6 +97,7 @@ impl<F: AddressFamily> FloodTracker<F> {
     }
 
     pub fn update_rules(&mut self, old_rules: &Rules, rules: &Rules) {
+        self.partitions.iter_mut().for_each(|it| it.table.skip_epochs(0, rules));
         if rules.has_baselines() != old_rules.has_baselines() {
             let (parallelism, last_epoch) = (self.parallelism, self.last_epoch);
             *self = Self { parallelism, last_epoch, ..Self::new(self.noise_key.clone(), rules) };
@@ -125,7 +126,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             else {
                 continue;
             };
-self.destinations.add_row(&row, rules);
+            self.destinations.add_row(&row, rules);
             self.partitions[get_partition_index::<F>(row.get_host())].table.add_row(row);
             self.shrinker.row_count += 1;
             while self.shrinker.row_count > max_row_count {
@@ -155,7 +156,8 @@ self.destinations.add_row(&row, rules);
         let old_count = table.count_rows();
         let [seed, ..] =
             self.noise_key.draw_host_words(epoch.0 as u32, shrinker.shrink_count as u64);
-        let (dropped_count, max_dropped_samples) = table.shrink_rows(shrinker.pressure, &shrinker.surges, seed);
+        let (dropped_count, max_dropped_samples) =
+            table.shrink_rows(shrinker.pressure, &shrinker.surges, seed);
         if max_dropped_samples >= rules.get_direct_min_samples() {
             self.incomplete_epoch_count = rules.flood_window_epochs.max(1);
         }
@@ -336,7 +338,9 @@ self.destinations.add_row(&row, rules);
 
     /// Must follow [`Self::finish_close`].
     pub fn save_state(&self, rules: &Rules) -> SavedTracker {
-        let copy_rates = |it: &Partition<F>| [&it.host_rates, &it.source_rates].map(|it| it.copy_heavy_rates(rules));
+        let copy_rates = |it: &Partition<F>| {
+            [&it.host_rates, &it.source_rates].map(|it| it.copy_heavy_rates(rules))
+        };
         SavedTracker {
             baselines: self.destinations.save_baselines(rules),
             usual_rates: self.partitions.iter().map(copy_rates).collect(),

@@ -99,7 +99,11 @@ impl UsualRates {
     /// Returns the rates that are worth saving. The others are too low to excuse a direct sender.
     pub fn copy_heavy_rates(&self, rules: &Rules) -> Self {
         let rates = self.0.iter().map(|(&index, &rate)| (index, rate));
-        Self(rates.filter(|(_, it)| it.packets * MIN_GROWTH > rules.flood_min_source_packets).collect())
+        Self(
+            rates
+                .filter(|(_, it)| it.packets * MIN_GROWTH > rules.flood_min_source_packets)
+                .collect(),
+        )
     }
 
     pub fn forget_prefix(&mut self, index: u64) {

@@ -61,7 +61,8 @@ impl NewVotes {
     ) -> Attributes {
         let mut attributes = Attributes::default();
         for vector in vectors.iter_flags() {
-            let current_rows = rows.iter().filter(|row| row.is_current() && row.get_reported_vector() == vector);
+            let current_rows =
+                rows.iter().filter(|row| row.is_current() && row.get_reported_vector() == vector);
             let (mut destinations, mut prefixes) =
                 (SaturatingSet::default(), SaturatingSet::default());
             let mut ports = SaturatingSet::default();
@@ -76,9 +77,11 @@ impl NewVotes {
                 }
             }
             let estimated_packets = estimate_epoch_packets(current_rows);
-            let count =
-                rows.iter().filter(|it| it.get_reported_vector() == vector).map(|it| it.samples).sum::<f32>()
-                    as u64;
+            let count = rows
+                .iter()
+                .filter(|it| it.get_reported_vector() == vector)
+                .map(|it| it.samples)
+                .sum::<f32>() as u64;
             if Some((count, Reverse(source))) >= self.output.min_evidence_rank {
                 self.output.add_source_evidence(SourceEvidence {
                     prefix: source.to_network(),

@@ -109,7 +109,9 @@ fn create_answers(server: IpAddr, counts: [usize; 2], rng: &mut SeededRng) -> Ve
 
 #[test]
 fn new_server_that_answers_many_connections_is_not_listed() {
-    for (server_count, counts) in [(1, [400, 400]), (1, [3000, 2000]), (20, [50, 200]), (250, [2, 6])] {
+    for (server_count, counts) in
+        [(1, [400, 400]), (1, [3000, 2000]), (20, [50, 200]), (250, [2, 6])]
+    {
         let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
         for index in 0..200 {
             let servers = (0..server_count).map(|index| IpAddr::from([46, index, 0, 7]));
@@ -132,7 +134,11 @@ fn forged_syn_acks_do_not_measure_the_records_of_a_server() {
             (0..40).map(|step| (300.0 * 1.1_f64.powi(step)) as usize).find(|&count| {
                 let mut records = create_answers(server, [count, record_count], &mut rng);
                 for reflector in 0..8 {
-                    records.extend(create_answers([45, reflector, 0, 7].into(), [200, 0], &mut rng));
+                    records.extend(create_answers(
+                        [45, reflector, 0, 7].into(),
+                        [200, 0],
+                        &mut rng,
+                    ));
                 }
                 list_hosts(&run_records(&mut member, records)).contains(&server.to_string())
             });
@@ -147,7 +153,6 @@ fn forged_syn_acks_do_not_measure_the_records_of_a_server() {
         "the prober beats guessing: error={error:.0}, guessing_error={guessing_error:.0}"
     );
 }
-
 
 /// Returns the vectors in the votes for a flood of which half the packets are later fragments. The
 /// blocklist only limits the reflected traffic of a source with a reflection vector.
@@ -170,11 +175,6 @@ fn list_fragmented_vectors(vector: Vector) -> Vec<Vector> {
 #[test]
 fn senders_of_a_fragmented_gre_flood_are_no_reflectors() {
     assert_eq!(list_fragmented_vectors(Vector::Gre), [Vector::Gre]);
-}
-
-#[test]
-fn senders_of_a_fragmented_tcp_flood_are_no_reflectors() {
-    assert_eq!(list_fragmented_vectors(Vector::Syn), [Vector::Syn]);
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Traffic {
     fn draw_records(&self, rng: &mut SeededRng) -> Vec<FlowRecord> {
         let sample_count = self.packets_per_second * EPOCH_SECONDS / self.sampling_interval;
         // A higher interval keeps the records few.
- let factor = 1 + sample_count / 4000;
+        let factor = 1 + sample_count / 4000;
         let draw_record = |_| {
             let index = rng.random_range(self.sources.clone());
             let source: IpAddr = match self.is_ipv6 {
@@ -65,7 +65,9 @@ impl Traffic {
             let random_port = rng.random_range(32_768..=u16::MAX);
             FlowRecord {
                 sampling_interval: NonZeroU32::new(factor * self.sampling_interval),
-                src_port: record.src_port.map(|it| if self.vector.is_reflection() { it } else { random_port }),
+                src_port: record
+                    .src_port
+                    .map(|it| if self.vector.is_reflection() { it } else { random_port }),
                 ..record
             }
         };
@@ -229,7 +231,10 @@ fn carpet_bombing_by_mostly_light_reflectors_stays_listed() {
     for index in 0..HOUR {
         // A light reflector has 1.5 samples in a window, so about half of them have had two in the last.
         let count = simulation.run_epoch(&[&heavy, &light]);
-        assert!(count >= if index < 2 * WINDOW_EPOCHS { 10 } else { 5000 }, "index={index}: {count}");
+        assert!(
+            count >= if index < 2 * WINDOW_EPOCHS { 10 } else { 5000 },
+            "index={index}: {count}"
+        );
     }
 }
 
@@ -304,7 +309,9 @@ fn carpet_bombing_behind_a_flushing_exporter_lists_only_its_sources_in_each_flus
             if is_attacked {
                 records.extend(carpet.with_rate(3_600_000).draw_records(&mut simulation.rng));
             }
-            records.iter_mut().for_each(|it| it.age_millis = simulation.rng.random_range(1..=60_000));
+            records
+                .iter_mut()
+                .for_each(|it| it.age_millis = simulation.rng.random_range(1..=60_000));
             add_separate_records(&mut simulation.member, records);
             let count = simulation.run_epoch(&[]);
             assert_eq!(count, 10 * usize::from(is_attacked), "index={index} {carpet:?}");
@@ -312,7 +319,6 @@ fn carpet_bombing_behind_a_flushing_exporter_lists_only_its_sources_in_each_flus
         }
     });
 }
-
 
 #[test]
 fn sources_that_send_nine_tenths_to_unflooded_prefixes_stay_listed() {

@@ -124,7 +124,11 @@ fn reflector_keeps_its_fragments_beside_its_own_connections() {
         let mut records = create_flows(Vector::Udp, 3, 53, 4000);
         let (source, destination) = (records[0].src_addr, parse_address(destination));
         records.push(create_traffic(Vector::AckRst, source, destination, rate));
-        assert_eq!(list_vectors(records), [Vector::Fragment, Vector::Dns], "destination={destination}");
+        assert_eq!(
+            list_vectors(records),
+            [Vector::Fragment, Vector::Dns],
+            "destination={destination}"
+        );
     }
 }
 

@@ -45,7 +45,8 @@ impl LimitProber {
             settings.address_space.push(parse_prefix("198.19.0.0/16"));
             settings.detection.memory_limit_mib /= self.scale;
             // A prober would change its address, or wait, to evade a held vote. This spares it the time.
-            let consortium = DetectionSettings { flood_window_seconds: EPOCH_SECONDS, ..Default::default() };
+            let consortium =
+                DetectionSettings { flood_window_seconds: EPOCH_SECONDS, ..Default::default() };
             let mut member = Member::new(&consortium, &settings);
             member.set_noise_seed(seed);
             (secret.into(), [(self.run_trial)(&mut member, secret / self.scale, &mut rng)])
@@ -272,7 +273,9 @@ fn compare_bursts(member: &mut Member, record_count: u32, rng: &mut SeededRng) -
 fn find_omissions(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
     (0..3).for_each(|_| _ = member.run_epoch(draw_acks(record_count, rng)));
     for index in 0..100 {
-        member.add_records(once(create_reflection(index, 1)).chain(draw_acks(record_count / 100, rng)));
+        member.add_records(
+            once(create_reflection(index, 1)).chain(draw_acks(record_count / 100, rng)),
+        );
     }
     count_retained_samples(member)
 }

@@ -67,7 +67,13 @@ impl Workload {
             protocol: Some(self.protocol),
             tcp_flags: Some(*flags),
             is_later_fragment,
-            ..create_udp(source, destination, (source_port, port), 1, rng.random_range(lengths.clone()))
+            ..create_udp(
+                source,
+                destination,
+                (source_port, port),
+                1,
+                rng.random_range(lengths.clone()),
+            )
         }
     }
 }
@@ -92,10 +98,18 @@ impl Meter {
             for _ in 0..workload.packets_per_second * (end - start) / self.sampling_interval {
                 let packet = workload.draw_packet(&mut rng);
                 let millis = rng.random_range(1000 * start..1000 * end);
-                let export_millis = (millis + phase).next_multiple_of(self.flush_millis.max(1)) - phase;
-                let flow = (packet.src_addr, packet.dst_addr, packet.protocol, packet.src_port, packet.dst_port);
+                let export_millis =
+                    (millis + phase).next_multiple_of(self.flush_millis.max(1)) - phase;
+                let flow = (
+                    packet.src_addr,
+                    packet.dst_addr,
+                    (packet.protocol, packet.is_later_fragment),
+                    packet.src_port,
+                    packet.dst_port,
+                );
                 let empty = FlowRecord { packets: Some(0), bytes: Some(0), ..packet };
-                let (record, first, last) = cache.entry((export_millis, flow)).or_insert((empty, millis, millis));
+                let (record, first, last) =
+                    cache.entry((export_millis, flow)).or_insert((empty, millis, millis));
                 record.packets = record.packets.map(|packets| packets + 1);
                 record.bytes = record.bytes.zip(packet.bytes).map(|(a, b)| a + b);
                 record.tcp_flags = record.tcp_flags.zip(packet.tcp_flags).map(|(a, b)| a | b);

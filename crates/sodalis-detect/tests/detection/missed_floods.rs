@@ -107,7 +107,6 @@ fn flood_that_grows_by_50_packets_a_second_each_second_is_listed() {
     }
 }
 
-
 #[test]
 fn udp_flood_is_listed_from_any_port_but_a_session_port() {
     for (src_port, expected_count) in [(80, 10), (1023, 10), (161, 10), (443, 0), (4500, 0)] {
@@ -171,7 +170,9 @@ fn create_light_flows(
         let source = Ipv4Addr::from_bits((64 << 24) + (index << 10)).into();
         let destination = [198, 18, 1 + (index % prefix_count) as u8, 1].into();
         let record = set_long_duration(create_traffic(vector, source, destination, 600));
-        let src_port = record.src_port.map(|it| if vector == Vector::Udp { 40_000 + index as u16 } else { it });
+        let src_port = record
+            .src_port
+            .map(|it| if vector == Vector::Udp { 40_000 + index as u16 } else { it });
         FlowRecord { sampling_interval: NonZeroU32::new(100), src_port, ..record }
     })
 }
@@ -241,7 +242,6 @@ fn many_destinations_hide_no_carpet_bombing_unmarked() {
     assert_eq!(run_ipv6_carpet(1024), (true, false));
     assert!(run_ipv6_carpet(64).1);
 }
-
 
 #[test]
 fn fragments_of_a_ping_flood_do_not_count_as_reflected_traffic() {

@@ -45,7 +45,6 @@ fn create_times(start_seconds: u32, end_seconds: u32) -> [Field; 2] {
     [(150, 4, start_seconds.into()), (151, 4, end_seconds.into())]
 }
 
-
 /// Returns the listed hosts of each of 60 epochs. Four senders are exported every `timeout_seconds`, in
 /// the datagrams that `encode_datagram` returns for a source and a Unix time. From
 /// `first_flood_index` on, the exporter also has a flood from 45.0.0.0/8.
@@ -90,7 +89,9 @@ fn deltas_that_keep_their_start_are_learned_from_a_new_exporter_and_after_an_upg
                 let times = create_times(START_SECONDS - 86_400, seconds);
                 encode_ipfix(seconds, timeout, &[create_addresses(source), times].concat())
             };
-            for (index, hosts) in list_epoch_hosts(create(), timeout, 50, &encode).iter().enumerate() {
+            for (index, hosts) in
+                list_epoch_hosts(create(), timeout, 50, &encode).iter().enumerate()
+            {
                 let expected = (0..6 * u8::from(index >= 50)).map(|it| format!("45.{it}.0.7"));
                 assert_eq!(*hosts, Vec::from_iter(expected), "timeout={timeout} index={index}");
             }

@@ -17,7 +17,11 @@ fn assert_no_votes(report: &Report, context: &str) {
 #[track_caller]
 fn assert_flood_is_listed(member: &mut Member, vector: Vector, records: &[FlowRecord]) {
     let report = run_records(member, [records, &create_senders(vector, 45, 6, 100_000)].concat());
-    assert_eq!(list_hosts(&report), Vec::from_iter((0..6).map(|it| format!("45.{it}.0.7"))), "{vector}");
+    assert_eq!(
+        list_hosts(&report),
+        Vec::from_iter((0..6).map(|it| format!("45.{it}.0.7"))),
+        "{vector}"
+    );
 }
 
 /// Runs an epoch in which an otherwise silent exporter sends `records`.
@@ -58,7 +62,6 @@ fn rise_within_the_limit_lists_no_sender() {
         assert_flood_is_listed(&mut member, vector, &records);
     }
 }
-
 
 #[test]
 fn flood_in_bursts_is_listed_in_each_of_them() {
@@ -267,7 +270,7 @@ fn sparse_destinations_count_towards_the_baseline_of_their_region() {
         let source = parse_address(source);
         (0..count).map(move |index| {
             let destination = [0x2a0f, 0, index * 10 + epoch_index % 10, 0, 0, 0, 0, 1].into();
-            let record = create_udp(source, destination, (53, 40_000), packets, 900);
+            let record = create_udp(source, destination, (53, 40_000), packets, 600);
             FlowRecord { sampling_interval: std::num::NonZeroU32::new(10), ..record }
         })
     };
@@ -322,8 +325,6 @@ fn traffic_that_a_version_2_window_lacks_is_learned() {
     assert_flood_is_listed(&mut member, Vector::Udp, &records);
 }
 
-
-
 #[test]
 fn exporter_that_is_added_after_an_upgrade_gets_a_warm_up() {
     let mut member = restore_version_2_window();
@@ -335,7 +336,6 @@ fn exporter_that_is_added_after_an_upgrade_gets_a_warm_up() {
     }
 }
 
-
 #[test]
 fn lost_long_flows_lower_no_baseline() {
     // Light clients send 3M packets a second, and each is exported once a minute.
@@ -343,7 +343,11 @@ fn lost_long_flows_lower_no_baseline() {
         (epoch_index % 6..22_500).step_by(6).map(|index| {
             let source = std::net::Ipv4Addr::from_bits((80 << 24) + (index << 11)).into();
             let record = create_traffic(Vector::Udp, source, parse_address("198.18.1.1"), 800);
-            FlowRecord { duration_millis: Some(60_000), src_port: Some(40_000 + index as u16), ..record }
+            FlowRecord {
+                duration_millis: Some(60_000),
+                src_port: Some(40_000 + index as u16),
+                ..record
+            }
         })
     };
     for is_restart in [true, false] {

@@ -36,7 +36,7 @@ fn draw_record(source_count: u32, rng: &mut SeededRng) -> FlowRecord {
         ..create_syn(source, get_address(prefix_index, index), port)
     };
     match rng.random_range(0..16) {
-        0 => create_udp(source, get_address(1, index), (123, port), packets, 468),
+        0 => create_udp(source, get_address(1, index), (123, port), 200 * packets, 468),
         1 => FlowRecord { duration_millis: Some(25_000), ..create_flow(2) },
         2 | 3 => create_flow(rng.random_range(3..8)),
         4 => create_udp(source, get_address(129, index), (40_000, 5060), 1, 120),

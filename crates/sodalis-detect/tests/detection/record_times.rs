@@ -11,14 +11,19 @@ const EPOCH_MILLIS: u32 = 1000 * EPOCH_SECONDS;
 
 /// Returns the highest rate at which a member under the plain rule is flooded by steady SYNs. They are
 /// exported after each of `gap_seconds` in turn, as one record or else as single samples.
-fn measure_peak_rate(packets_per_second: u32, gap_seconds: &[u32], is_one_record: bool) -> Option<u64> {
+fn measure_peak_rate(
+    packets_per_second: u32,
+    gap_seconds: &[u32],
+    is_one_record: bool,
+) -> Option<u64> {
     let (mut member, mut millis, mut closed_count) = (Member::create_plain(), 500, 0);
     let sample = create_senders(Vector::Syn, 45, 1, 100)[0];
     let mut peak_rate = None;
-    for gap_millis in gap_seconds.iter().cycle().take(24).map(|seconds| 1000 * seconds) {
+    for gap_millis in gap_seconds.iter().cycle().take(48).map(|seconds| 1000 * seconds) {
         millis += gap_millis;
         while closed_count < millis / EPOCH_MILLIS {
-            peak_rate = peak_rate.max(member.run_epoch([]).report.activity.flood_rates.remove(&Vector::Syn));
+            peak_rate = peak_rate
+                .max(member.run_epoch([]).report.activity.flood_rates.remove(&Vector::Syn));
             closed_count += 1;
         }
         member.counter.set_arrival((millis % EPOCH_MILLIS).into());
@@ -75,12 +80,24 @@ fn only_exporter_lists_no_steady_sender_whether_its_silent_epochs_are_closed_or_
         for index in 0..40 {
             let mut records = create_senders(Vector::Gre, 46, 10, 20_000 * u64::from(period));
             // Too little for a flood, unless it were counted in one epoch.
-            records.extend(create_senders(Vector::Dns, 47, 5 * u8::from(index >= 10), 200 * u64::from(period)));
-            records.extend(create_senders(Vector::Dns, 45, 5 * u8::from(index == 39), 20_000 * u64::from(period)));
+            records.extend(create_senders(
+                Vector::Dns,
+                47,
+                5 * u8::from(index >= 10),
+                200 * u64::from(period),
+            ));
+            records.extend(create_senders(
+                Vector::Dns,
+                45,
+                5 * u8::from(index == 39),
+                20_000 * u64::from(period),
+            ));
             let duration_millis = Some(period * EPOCH_MILLIS);
             // One export is lost.
             let records = records.into_iter().filter(|_| index != 20);
-            let hosts = list_hosts(&member.run_epoch(records.map(|it| FlowRecord { duration_millis, ..it })).report);
+            let hosts = list_hosts(
+                &member.run_epoch(records.map(|it| FlowRecord { duration_millis, ..it })).report,
+            );
             let expected = (0..5 * u8::from(index == 39)).map(|it| format!("45.{it}.0.7"));
             assert_eq!(hosts, Vec::from_iter(expected), "period={period} index={index}");
             match is_skipped {
@@ -109,7 +126,8 @@ fn samples_add_up_only_within_the_flood_window() {
     for gap_epochs in 1..=WINDOW_EPOCHS {
         let mut member = create_idle_member();
         let mut run_epoch = |index: u32| {
-            let light = create_senders(Vector::Dns, 46, index.is_multiple_of(gap_epochs).into(), 100);
+            let light =
+                create_senders(Vector::Dns, 46, index.is_multiple_of(gap_epochs).into(), 100);
             list_hosts(&run_records(&mut member, [&flood[..], &light].concat())).len()
         };
         (0..gap_epochs).for_each(|index| assert_eq!(run_epoch(index), 1));

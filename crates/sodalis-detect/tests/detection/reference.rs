@@ -172,7 +172,15 @@ fn check_seed(seed: u64, max_record_count: usize, memory_limit_mib: u32) -> Vote
             }
         }
         let votes = collect_votes(&member.run_epoch([]).report);
-        assert_eq!(votes, compute_expected_votes(&epochs), "seed={seed} epoch={epoch_index}");
+        let expected = compute_expected_votes(&epochs);
+        for prefix in votes.keys().chain(expected.keys()) {
+            let network = prefix.to_network();
+            assert_eq!(
+                votes.get(prefix),
+                expected.get(prefix),
+                "seed={seed} epoch={epoch_index} {network}"
+            );
+        }
         all_votes.extend(votes);
     }
     all_votes

@@ -34,8 +34,8 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         flood_baseline_seconds: 0,
         flood_noise_packets_per_second: 0,
         flood_min_source_packets_per_second: 0,
-flood_window_seconds: 0,
-flood_min_bits_per_second: 4_000_000,
+        flood_window_seconds: 0,
+        flood_min_bits_per_second: 4_000_000,
         vote_lifetime_seconds: 0,
         vote_repeat_percent: 25,
         allowlist: Vec::new(),
@@ -50,8 +50,8 @@ flood_min_bits_per_second: 4_000_000,
         flood_baseline_seconds: 3600,
         flood_noise_packets_per_second: 40_000,
         flood_min_source_packets_per_second: 5_000,
-flood_window_seconds: 120,
-flood_min_bits_per_second: 0,
+        flood_window_seconds: 120,
+        flood_min_bits_per_second: 0,
         vote_lifetime_seconds: 60,
         vote_repeat_percent: 50,
         allowlist: vec![parse_prefix("45.0.0.0/15"), parse_prefix("46.1.0.0/16")],
@@ -88,7 +88,7 @@ fn create_records(index: u64) -> Vec<FlowRecord> {
         }
     };
     for (destination, rate) in [(1, 1_000), (2, 4_000), (3, 20_000), (4, 100_000)] {
-        add_senders(Vector::AckRst, [12, destination], destination, &[rate; 4]);
+        add_senders(Vector::Gre, [12, destination], destination, &[rate; 4]);
         add_senders(Vector::Dns, [13, destination], 10 + destination, &[rate.min(1_000); 2]);
     }
     // Floods start in each of the epochs around the change, and last three.
@@ -102,7 +102,8 @@ fn create_records(index: u64) -> Vec<FlowRecord> {
             let id = (6 * offset + rate_index) as u8;
             add_senders(Vector::Syn, [46, id], 20 + id, &[rate, 2_000, 500]);
         }
-        add_senders(Vector::AckRst, [48, offset as u8], 1 + offset as u8, &[200_000; 2]);
+        add_senders(Vector::Gre, [48, offset as u8], 1 + offset as u8, &[200_000; 6]);
+        add_senders(Vector::Dns, [50, offset as u8], 50 + offset as u8, &[2_000]);
     }
     // An unsampled sender, below `flood_min_source_packets_per_second`.
     let light = create_syn([49, 0, 0, 7].into(), [198, 18, 31, 1].into(), 443);
@@ -154,8 +155,10 @@ fn each_changed_detection_setting_gives_exact_or_marked_votes() {
         // With a lifetime, the votes of the old rules are repeated in the version's first epochs.
         let vote_lifetime_seconds = if key.starts_with("vote_") { 20 } else { 0 };
         // So are they with a flood window.
-        let flood_window_seconds = if key.starts_with("flood_") && key != "flood_window_seconds" { 10 } else { 60 };
-        let base = DetectionSettings { vote_lifetime_seconds, flood_window_seconds, ..base.clone() };
+        let flood_window_seconds =
+            if key.starts_with("flood_") && key != "flood_window_seconds" { 10 } else { 60 };
+        let base =
+            DetectionSettings { vote_lifetime_seconds, flood_window_seconds, ..base.clone() };
         let base_table = toml::Table::try_from(&base).unwrap();
         let (mut is_covered, mut errors) = (false, Vec::new());
         for alternative in &alternatives {

@@ -90,7 +90,13 @@ fn known_scanner_stays_reported_during_a_flood() {
             member.run_epoch([scanner].into_iter().chain(create_spoofed_probes(223_000, &mut rng)));
         assert_eq!(list_sources(&output.report), ["45.1.2.0/24"]);
         assert!(output.report.activity.spoofed_floods.contains_flag(Vector::Syn));
-        let threshold = output.evidence.noise_floors.iter().find(|it| it.vector.is_none()).unwrap().max_threshold;
+        let threshold = output
+            .evidence
+            .noise_floors
+            .iter()
+            .find(|it| it.vector.is_none())
+            .unwrap()
+            .max_threshold;
         assert!((15..25).contains(&threshold), "threshold={threshold}");
     }
 }
@@ -167,12 +173,18 @@ fn slow_flood_from_a_small_range_is_no_scan_of_used_space() {
 
 /// Returns the prefixes for which three of `member_count` members vote in one epoch. Each gets
 /// `sample_count` samples an epoch of a flood of `vector`, from random addresses of `range`.
-fn count_false_releases(member_count: u64, vector: Vector, range: &str, sample_count: u32) -> usize {
+fn count_false_releases(
+    member_count: u64,
+    vector: Vector,
+    range: &str,
+    sample_count: u32,
+) -> usize {
     let (range, victim) = (parse_prefix(range), parse_address("198.18.1.1"));
     let run_member = |seed| {
         let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(seed));
         let run_epoch = |index| {
-            let draw_record = |_| create_traffic(vector, draw_address(range, &mut rng), victim, 100);
+            let draw_record =
+                |_| create_traffic(vector, draw_address(range, &mut rng), victim, 100);
             let report = member.run_epoch((0..sample_count).map(draw_record)).report;
             assert!(report.activity.flood_rates.contains_key(&vector));
             list_votes(&report).into_iter().map(move |prefix| (index, prefix))
@@ -185,8 +197,12 @@ fn count_false_releases(member_count: u64, vector: Vector, range: &str, sample_c
 }
 
 fn check_spoofed_floods(member_count: u64, ranges: &[&str], sample_count: u32) {
-    let cases = [Vector::Syn, Vector::Dns].into_iter().flat_map(|it| ranges.iter().map(move |range| (it, range)));
-    let counts = cases.map(|(vector, range)| (vector, range, count_false_releases(member_count, vector, range, sample_count)));
+    let cases = [Vector::Syn, Vector::Dns]
+        .into_iter()
+        .flat_map(|it| ranges.iter().map(move |range| (it, range)));
+    let counts = cases.map(|(vector, range)| {
+        (vector, range, count_false_releases(member_count, vector, range, sample_count))
+    });
     assert_eq!(Vec::from_iter(counts.filter(|case| case.2 > 0)), [], "sample_count={sample_count}");
 }
 

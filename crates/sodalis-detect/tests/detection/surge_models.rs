@@ -15,10 +15,15 @@ const COUNTLESS: u32 = u32::MAX;
 
 const WEB_CLIENT: &[PacketKind] =
     &[(1, SYN, 60..=60), (6, ACK, 52..=52), (3, PSH | ACK, 90..=700), (1, FIN | ACK, 52..=52)];
-const RETRYING_CLIENT: &[PacketKind] = &[(12, SYN, 60..=60), (3, ACK, 52..=52), (2, PSH | ACK, 90..=700)];
+const RETRYING_CLIENT: &[PacketKind] =
+    &[(12, SYN, 60..=60), (3, ACK, 52..=52), (2, PSH | ACK, 90..=700)];
 const VIEWER: &[PacketKind] = &[(95, ACK, 52..=52), (5, PSH | ACK, 300..=700)];
-const WEB_SERVER: &[PacketKind] =
-    &[(2, SYN | ACK, 60..=60), (4, ACK, 1500..=1500), (4, PSH | ACK, 100..=1500), (1, RST, 40..=40)];
+const WEB_SERVER: &[PacketKind] = &[
+    (2, SYN | ACK, 60..=60),
+    (4, ACK, 1500..=1500),
+    (4, PSH | ACK, 100..=1500),
+    (1, RST, 40..=40),
+];
 const BARE_ACKS: &[PacketKind] = &[(1, ACK, 52..=52)];
 const FULL_SEGMENTS: &[PacketKind] = &[(1, ACK, 1500..=1500)];
 const CONVERSATION: &[PacketKind] = &[(1, 0, 60..=120), (1, 0, 1250..=1400)];

@@ -13,7 +13,11 @@ const SECONDS: u32 = 240;
 
 fn list_meters() -> impl Iterator<Item = Meter> {
     let settings = [(500, 60_000), (1000, 0), (1000, 15_000), (4096, 0), (4096, 60_000)];
-    (0..).zip(settings).map(|(seed, (sampling_interval, flush_millis))| Meter { sampling_interval, flush_millis, seed })
+    (0..).zip(settings).map(|(seed, (sampling_interval, flush_millis))| Meter {
+        sampling_interval,
+        flush_millis,
+        seed,
+    })
 }
 
 /// Returns the number of attackers, and of other sources, that any of `reports` votes for.
@@ -28,9 +32,11 @@ fn surges_list_nobody_and_hide_no_attack() {
     let attacks = list_attacks();
     let check_surge = |(index, (name, surge)): (usize, (&str, Workload))| {
         let mut errors = Vec::new();
-        for (meter, (attack_name, attack)) in list_meters().zip(attacks.iter().cycle().skip(index)) {
+        for (meter, (attack_name, attack)) in list_meters().zip(attacks.iter().cycle().skip(index))
+        {
             let workloads = [surge.clone(), attack.clone()];
-            let counts = [1, 2].map(|it| count_sources(&meter.run_workloads(&workloads[..it], SECONDS)));
+            let counts =
+                [1, 2].map(|it| count_sources(&meter.run_workloads(&workloads[..it], SECONDS)));
             if counts != [(0, 0), (20, 0)] {
                 errors.push(format!("{name}, {attack_name}, {meter:?}: {counts:?}"));
             }
@@ -48,8 +54,12 @@ fn surges_hide_no_attack_in_any_combination() {
         let mut errors = Vec::new();
         for (attack_name, attack) in list_attacks() {
             for meter in list_meters() {
-                let counts = count_sources(&meter.run_workloads(&[surge.clone(), attack.clone()], SECONDS));
-                errors.extend((counts != (20, 0)).then(|| format!("{name}, {attack_name}, {meter:?}: {counts:?}")));
+                let counts =
+                    count_sources(&meter.run_workloads(&[surge.clone(), attack.clone()], SECONDS));
+                errors.extend(
+                    (counts != (20, 0))
+                        .then(|| format!("{name}, {attack_name}, {meter:?}: {counts:?}")),
+                );
             }
         }
         errors
@@ -63,10 +73,13 @@ fn pulses_that_move_between_three_members_coincide() {
     for (name, attack) in list_attacks() {
         for flush_millis in [0, 10_000] {
             let members = [0, 1, 2].map(|index| {
-                let pulse = Workload { seconds: 63 + 30 * index..93 + 30 * index, ..attack.clone() };
-                Meter { sampling_interval: 1000, flush_millis, seed: index.into() }.run_workloads(&[pulse], SECONDS)
+                let pulse =
+                    Workload { seconds: 63 + 30 * index..93 + 30 * index, ..attack.clone() };
+                Meter { sampling_interval: 1000, flush_millis, seed: index.into() }
+                    .run_workloads(&[pulse], SECONDS)
             });
-            let is_released = |index: usize| members.iter().all(|it| list_sources(&it[index]).len() == 20);
+            let is_released =
+                |index: usize| members.iter().all(|it| list_sources(&it[index]).len() == 20);
             assert!((0..members[0].len()).any(is_released), "{name} flush_millis={flush_millis}");
         }
     }
