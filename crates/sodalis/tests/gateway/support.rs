@@ -39,6 +39,9 @@ pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 pub const TOKEN: &str = "token-for-tests-0123456789";
 pub const SAMPLING_INTERVAL: u16 = 10_000;
 
+/// The consortium time that a restart takes.
+const RESTART_MILLIS: u64 = 10;
+
 const BASE_CONFIG: &str = r#"
 member = "m01"
 consortium = "consortium.toml"
@@ -130,7 +133,7 @@ impl TestGateway {
         Self::start_in(Arc::new(TempDir::new().unwrap()), settings)
     }
 
-    /// Starts again on the same files and port, at the start of the first epoch without an entry.
+    /// Starts again on the same files and port, in the first epoch without an entry or later.
     pub fn restart_gateway(self, settings: &str) -> Self {
         self.restart_after_change(settings, Groups::InStep, |_| {})
     }
@@ -143,17 +146,26 @@ impl TestGateway {
         change: impl FnOnce(&Path),
     ) -> Self {
         // The entries list the member without its submissions, so unrecorded ones imply an old disk.
-        wait_until("the event log has every result", || {
-            let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
+        self.wait_for_store();
+        let (directory, listener) = (self.directory.clone(), self.listener.try_clone().unwrap());
+        let stop_millis = self
+            .gateway
+            .get_clock()
+            .is_synchronized()
+            .then(|| self.gateway.get_clock().get_unix_millis());
+        drop(self);
+        change(&directory.path().join("data"));
+        Self::start_on_listener(directory, listener, settings, groups, stop_millis)
+    }
+
+    pub fn wait_for_store(&self) {
+        let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
+        wait_until("the store has every result", || {
             self.frontend
                 .get_next_event_epoch()
                 .is_none_or(|epoch| epoch > published_epoch)
                 .then_some(())
         });
-        let (directory, listener) = (self.directory.clone(), self.listener.try_clone().unwrap());
-        drop(self);
-        change(&directory.path().join("data"));
-        Self::start_on_listener(directory, listener, settings, groups)
     }
 
     pub fn start_in(directory: Arc<TempDir>, settings: &str) -> Self {
@@ -162,6 +174,7 @@ impl TestGateway {
             std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
             settings,
             Groups::InStep,
+            None,
         )
     }
 
@@ -170,6 +183,7 @@ impl TestGateway {
         listener: std::net::TcpListener,
         settings: &str,
         groups: Groups,
+        stop_millis: Option<u64>,
     ) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
@@ -189,8 +203,13 @@ impl TestGateway {
             TestConsortium::with_changes(5, |it| it.hash_version = 2),
         );
         let consortium = watch::Sender::new(keys.consortium.clone());
-        let start =
-            start_tasks(&config, consortium.subscribe(), groups, listener.try_clone().unwrap());
+        let start = start_tasks(
+            &config,
+            consortium.subscribe(),
+            groups,
+            stop_millis,
+            listener.try_clone().unwrap(),
+        );
         let (gateway, frontend, intake, collector) = runtime.block_on(start);
         if groups == Groups::InStep {
             wait_until("the event log is open", || frontend.get_next_event_epoch());
@@ -407,6 +426,7 @@ async fn start_tasks(
     config: &GatewayConfig,
     consortium: watch::Receiver<Arc<Consortium>>,
     groups: Groups,
+    stop_millis: Option<u64>,
     listener: std::net::TcpListener,
 ) -> (Arc<Gateway>, Arc<Frontend>, Intake, Collector) {
     let (host, party) = (
@@ -435,7 +455,11 @@ async fn start_tasks(
             (is_answered && is_caught_up && gateway.get_clock().is_synchronized()).then_some(())
         });
         let next_epoch = gateway.get_ledger().get_head().next_epoch;
-        set_clock(&gateway, consortium.borrow().get_start_millis(next_epoch) + 1000);
+        let start_millis = consortium.borrow().get_start_millis(next_epoch) + 1000;
+        set_clock(
+            &gateway,
+            start_millis.max(stop_millis.map_or(0, |millis| millis + RESTART_MILLIS)),
+        );
     }
     let parameters = IntakeParameters {
         host: host.clone(),
