@@ -298,6 +298,11 @@ impl Traffic {
         let mut observation = Observation::default();
         observation.packet_counts[0] = ATTACK_PACKETS_PER_SECOND * self.parameters.epoch_seconds
             / u32::from(member.sampling_interval);
+        let start = output.len();
         site.append_records(observation, member, self.get_epoch_millis(), output);
+        // The fragments of a host with other traffic would count as part of that.
+        if vector == Vector::Fragment {
+            output[start..].iter_mut().for_each(|record| record.src_addr = site.get_host(2));
+        }
     }
 }

@@ -42,7 +42,6 @@ impl Configuration {
             || new.scan_min_probes > old.scan_min_probes
             || new.scan_min_destinations > old.scan_min_destinations
             || new.vote_lifetime_seconds > old.vote_lifetime_seconds
-            || new.flood_window_seconds > old.flood_window_seconds
             || (new.scan_used_space && !old.scan_used_space)
             || (new.flood_baseline_seconds > 0 && old.flood_baseline_seconds == 0)
             || old.allowlist.iter().any(|entry| !allowlist.contains(entry))
@@ -54,11 +53,23 @@ impl Consortium {
     /// discarded. Every member then has a [`LossCause::WindowGap`].
     pub fn has_rule_gap(&self, epoch: Epoch) -> bool {
         let configuration = self.get_configuration(epoch);
-        let epochs = configuration.get_first_input_epoch(epoch).0..epoch.0;
-        let mut version = configuration.version;
-        epochs.rev().map(|earlier| self.get_configuration(Epoch(earlier))).any(|earlier| {
-            std::mem::replace(&mut version, earlier.version) != earlier.version
-                && configuration.needs_discarded_records(earlier)
+        let has_change = |first_epoch, is_change: fn(&Configuration, &Configuration) -> bool| {
+            let mut version = configuration.version;
+            (first_epoch..epoch.0).rev().map(|it| self.get_configuration(Epoch(it))).any(
+                |earlier| {
+                    std::mem::replace(&mut version, earlier.version) != earlier.version
+                        && is_change(configuration, earlier)
+                },
+            )
+        };
+        // A vote is held for one flood window, and rests on the samples of another.
+        let window_epochs = u64::from(configuration.detection.flood_window_seconds)
+            .div_ceil(configuration.timing.epoch_seconds);
+        has_change(
+            configuration.get_first_input_epoch(epoch).0,
+            Configuration::needs_discarded_records,
+        ) || has_change(epoch.0.saturating_sub(2 * window_epochs), |new, old| {
+            new.detection.flood_window_seconds > old.detection.flood_window_seconds
         })
     }
 }

@@ -239,7 +239,7 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
     // One attack often uses many kinds of reflector, so their loads add up.
     let mut reflected_loads = HashMap::<u128, f32>::default();
     let mut candidates = Vec::new();
-    for (key @ (target, _, shape), group) in groups {
+    for (key @ (target, vector, shape), group) in groups {
         let Group { is_flooded, doubt_count, uncertain, certain: mut suspects } = group;
         let needs_certainty = doubt_count >= suspects.count + uncertain.count;
         if !needs_certainty {
@@ -251,7 +251,12 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
         let peak = suspects.load.find_peak();
         let load =
             if is_flooded && shape.is_unambiguous() { 1.0 } else { peak.packets.max(peak.bytes) };
-        if load < MIN_JOINING_LOAD && suspects.count < MIN_JOINING_SENDER_COUNT {
+        let can_join = match vector {
+            // Game servers share an unknown port too.
+            Vector::UdpReflection => load >= 0.5,
+            _ => load >= MIN_JOINING_LOAD || suspects.count >= MIN_JOINING_SENDER_COUNT,
+        };
+        if !can_join {
             continue;
         }
         if shape.is_reflection() {

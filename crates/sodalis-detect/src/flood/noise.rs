@@ -4,7 +4,7 @@
 //! range are Poisson distributed. The mean is estimated from the prefix's neighbours in its source, in
 //! its *zone* of 16 sources, and in its *block* of 256 sources. The highest estimate applies.
 
-use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
+use super::row::{FloodRow, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::{SOURCES_PER_BLOCK, compute_poisson_quantile};
 
@@ -38,9 +38,8 @@ pub struct Floors {
 impl Floors {
     /// Returns whether `rows` have at least `floor` records, or a record that no spoofer leaves.
     pub fn is_reached<F: AddressFamily>(&self, rows: &[FloodRow<F>], floor: f32) -> bool {
-        let is_flow = |row: &FloodRow<F>| {
-            row.samples > MAX_SPOOFED_RECORD_SAMPLES && row.flow_kind != FlowKind::Folded
-        };
+        let is_flow =
+            |row: &FloodRow<F>| row.samples > MAX_SPOOFED_RECORD_SAMPLES && !row.is_folded();
         count_records(rows, self.record_samples) >= floor || rows.iter().any(is_flow)
     }
 
@@ -141,7 +140,9 @@ fn count_records<F: AddressFamily>(rows: &[FloodRow<F>], record_samples: f32) ->
 fn estimate_record_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> f32 {
     let small = block.iter().map(|row| row.samples).filter(|&it| it <= MAX_SPOOFED_RECORD_SAMPLES);
     let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
-    if count < MIN_HOST_COUNT { 1.0 } else { (sum / count as f32).round().max(1.0) }
+    // The mean, less about one standard error.
+    let mean = (sum - (count as f32).sqrt()) / count as f32;
+    if count < MIN_HOST_COUNT { 1.0 } else { mean.round().max(1.0) }
 }
 
 /// Returns an upper estimate of the mean of `size` Poisson variables, of which `counts` are not 0.

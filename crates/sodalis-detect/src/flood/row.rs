@@ -15,6 +15,7 @@ const ASSUMED_DURATION_MILLIS: u32 = 60_000;
 
 const IS_INITIAL: u8 = 1;
 const IS_UNUSED: u8 = 2;
+const IS_FOLDED: u8 = 4;
 
 /// One record, or several of one host that were folded together.
 #[derive(Clone, Copy)]
@@ -32,7 +33,7 @@ pub struct FloodRow<F: AddressFamily> {
     ticks: [u16; 2],
     /// The epochs since its arrival.
     pub age: u8,
-    /// [`IS_INITIAL`] and [`IS_UNUSED`].
+    /// [`IS_INITIAL`], [`IS_UNUSED`] and [`IS_FOLDED`].
     flags: u8,
     /// The vector to whose totals it was added.
     counted_vector: Option<Vector>,
@@ -166,9 +167,19 @@ impl<F: AddressFamily> FloodRow<F> {
         (self.vector, self.destination)
     }
 
+    pub fn get_flow(&self) -> (F::Address, u16, u16) {
+        (self.destination, self.port, self.source_port)
+    }
+
+    /// Returns whether it stands for several records.
+    pub fn is_folded(&self) -> bool {
+        self.flags & IS_FOLDED != 0
+    }
+
     /// Adds `other`, which arrived in the same epoch.
     pub fn fold_row(&mut self, other: &Self) {
         let volume = self.get_volume() + other.get_volume();
+        self.flags |= IS_FOLDED;
         self.samples += other.samples;
         self.estimated_packets = volume.packets;
         self.packet_bytes = (volume.bytes / volume.packets).round() as u16;

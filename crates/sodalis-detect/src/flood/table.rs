@@ -15,6 +15,8 @@ use crate::settings::Rules;
 /// The rows of one host, vector and epoch beyond which rows to one address are folded. The shapes
 /// count fewer flows than this.
 const MAX_UNFOLDED_ROW_COUNT: usize = 256;
+/// The same for the rows of one flow.
+const MIN_UNFOLDED_ROW_COUNT: usize = 16;
 /// Noise that is spread over more blocks of one table is too sparse to raise a floor.
 const MAX_NOISY_BLOCK_COUNT: usize = 1024;
 /// The steps of pressure by which the hosts of surging destinations are dropped later than others.
@@ -106,8 +108,8 @@ impl<F: AddressFamily> FloodTable<F> {
             let ([host, source, block], is_surging) = (get_indices(row), surges.covers_row(row));
             let cutoff = cutoffs[usize::from(is_surging)];
             // The light hosts of a source stay if it has far more of them than its neighbours.
-            let source_cutoff =
-                6.0 * cutoff + 3.0 * block_samples[block] / SOURCES_PER_BLOCK as f32;
+            let mean = block_samples[block] / SOURCES_PER_BLOCK as f32;
+            let source_cutoff = 2.0 * cutoff + 3.0 * mean + 4.0 * mean.sqrt();
             let is_dropped =
                 samples[host][0] <= cutoff && (!is_surging || samples[source][1] <= source_cutoff);
             if is_dropped && is_surging {
@@ -138,7 +140,7 @@ impl<F: AddressFamily> FloodTable<F> {
         self.sort_rows();
         let hosts = self.rows.chunk_by_mut(|a, b| a.get_host() == b.get_host());
         for rows in hosts.filter(|rows| rows.len() > max_row_count) {
-            rows.sort_by_key(|row| (get_group(row), row.destination));
+            rows.sort_by_key(|row| (get_group(row), row.get_flow()));
         }
         let mut retained_count = 1;
         self.rows.dedup_by(|row, retained| {
@@ -147,8 +149,12 @@ impl<F: AddressFamily> FloodTable<F> {
             }
             let difference = row.get_destination_prefix() ^ retained.get_destination_prefix();
             let is_folded = match retained_count / max_row_count {
-                0 => false,
-                1..16 => row.get_vector_and_destination() == retained.get_vector_and_destination(),
+                // A light host keeps its records apart, because the noise floor counts them.
+                0 => {
+                    retained_count >= MIN_UNFOLDED_ROW_COUNT
+                        && row.get_flow() == retained.get_flow()
+                }
+                1..16 => row.get_flow().0 == retained.get_flow().0,
                 16..256 => difference == 0,
                 _ => difference >> F::REGION_BITS == 0,
             };

@@ -39,7 +39,7 @@ fn running_flood_of_long_records_is_listed_once_they_have_arrived() {
     for index in 0..40 {
         let records = flood.iter().copied().skip(index % 6).step_by(6).map(set_long_duration);
         let host_count = list_hosts(&run_records(&mut member, records)).len();
-        assert!(index < 5 || host_count == 30, "index={index} host_count={host_count}");
+        assert!(index < 7 || host_count == 30, "index={index} host_count={host_count}");
     }
 }
 

@@ -103,7 +103,8 @@ fn senders_that_resume_their_rate_are_no_flood() {
 fn baseline_recovers_after_a_gap_in_light_traffic() {
     let create_light = |index: u32| {
         let source = std::net::Ipv4Addr::from_bits((80 << 24) + (index << 13)).into();
-        create_traffic(Vector::Udp, source, parse_address("198.18.1.1"), 100)
+        let record = create_traffic(Vector::Udp, source, parse_address("198.18.1.1"), 100);
+        FlowRecord { src_port: Some(50_000 + index as u16), ..record }
     };
     let (mut member, records) = (create_member(), Vec::from_iter((0..3000).map(create_light)));
     (0..60).for_each(|_| _ = run_records(&mut member, records.clone()));

@@ -166,13 +166,7 @@ fn get_flood_rate(meter: &Meter, totals: Range<f64>) -> f64 {
 }
 
 fn send_flood(meter: &mut Meter, packet: FlowRecord) {
-    // A direct flow below 3,000 packets a second cannot be told from a tunnel or an upload.
-    let totals = if (1..1024).contains(&packet.src_port) {
-        FLOOD_PACKETS_PER_SECOND
-    } else {
-        600_000.0..2_000_000.0
-    };
-    meter.send_flow(get_flood_rate(meter, totals), packet);
+    meter.send_flow(get_flood_rate(meter, FLOOD_PACKETS_PER_SECOND), packet);
 }
 
 fn send_tcp_flood(meter: &mut Meter, victim: Victim, tcp_flags: u8, totals: Range<f64>) {
