@@ -69,17 +69,11 @@ fn measure_heap_sizes() -> HeapSizes {
 }
 
 #[test]
-fn mixed_floods_take_at_most_five_quarters_of_the_limit() {
-    assert!(HEAP_SIZES.max_mib <= LIMIT_MIB * 5 / 4, "max_mib={}", HEAP_SIZES.max_mib);
-}
-
-#[test]
 fn saved_window_is_no_copy_of_the_probes() {
     assert!(HEAP_SIZES.saved_mib <= LIMIT_MIB / 32, "saved_mib={}", HEAP_SIZES.saved_mib);
 }
 
 #[test]
-#[should_panic(expected = "the heap exceeds memory_limit_mib")]
 fn mixed_floods_stay_within_the_limit() {
     let max_mib = HEAP_SIZES.max_mib;
     assert!(max_mib <= LIMIT_MIB, "the heap exceeds memory_limit_mib: max_mib={max_mib}");

@@ -125,6 +125,11 @@ impl Buckets {
         totals.fold(Volume::ZERO, |peak, total| peak.combine_with(total, f32::max))
     }
 
+    /// Returns the most that the open epoch's records have added to one epoch.
+    pub fn find_arrival_peak(&self) -> Volume {
+        self.arrived.iter().fold(Volume::ZERO, |peak, &volume| peak.combine_with(volume, f32::max))
+    }
+
     fn get_total(&self, index: usize) -> Volume {
         let get_volume = |buckets: &[Volume]| buckets.get(index).copied().unwrap_or_default();
         get_volume(&self.arrived) + get_volume(&self.earlier)

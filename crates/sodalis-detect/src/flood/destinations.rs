@@ -21,6 +21,8 @@ const MIN_ADDRESS_SURGE: f32 = 1.0 / 2.0;
 const MIN_BUSY_PREFIX: f32 = 1.0 / 8.0;
 /// The largest part of itself by which a baseline falls in one time constant, so that it outlasts a pause.
 const MAX_FALL: f32 = 1.0 / 8.0;
+/// The weight of a higher value in [`Traffic::usual_arrival`].
+const ARRIVAL_RISE_WEIGHT: f32 = 1.0 / 4.0;
 /// The most by which a baseline rises in one time constant, in thresholds, while a flood has
 /// reported sources. A lasting change of legitimate traffic must become ordinary in the end.
 pub const MAX_ATTRIBUTED_RISE: f32 = 1.0 / 64.0;
@@ -134,6 +136,9 @@ struct Traffic {
     buckets: Buckets,
     /// The moving average of the complete buckets.
     baseline: Volume,
+    /// A high value of [`Buckets::find_arrival_peak`] in ordinary epochs. If the ordinary records are late,
+    /// a flood's prompt ones exceed this long before their bucket exceeds the baseline.
+    usual_arrival: Volume,
     /// Of the records that arrived in the open epoch.
     samples: f32,
     packets: f32,
@@ -255,7 +260,15 @@ impl Destinations {
             let peak = traffic.buckets.find_peak();
             let warm_up = traffic.warm_up.as_deref();
             let initial_packets = warm_up.map_or(0.0, |it| it.buckets.find_peak().packets);
-            let upper_bound = if initial_packets > 0.0 { peak } else { peak - traffic.baseline };
+            let arrival_excess = match initial_packets {
+                0.0 => traffic.buckets.find_arrival_peak() - traffic.usual_arrival,
+                _ => Volume::ZERO,
+            };
+            let upper_bound = if initial_packets > 0.0 {
+                peak
+            } else {
+                (peak - traffic.baseline).combine_with(arrival_excess, f32::max)
+            };
             if upper_bound.get_fraction_of(lowest_threshold) < MIN_PREFIX_SURGE {
                 continue;
             }
@@ -276,7 +289,10 @@ impl Destinations {
             };
             let initial_packets =
                 Some(initial_packets).filter(|&it| is_prefix_vector && it >= threshold.packets);
-            if excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
+            if excess.combine_with(arrival_excess, f32::max).get_fraction_of(threshold)
+                < min_fraction
+                && initial_packets.is_none()
+            {
                 continue;
             }
             let surge = Surge {
@@ -328,6 +344,18 @@ impl Destinations {
             (traffic.samples, traffic.packets) = (0.0, 0.0);
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
+            if rules.has_baselines() && traffic.rise_limit.is_none() {
+                let rise_weight =
+                    if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };
+                let follow_peak = |usual: f32, peak: f32| {
+                    usual
+                        + (peak - usual)
+                            * if peak > usual { rise_weight } else { weight * MAX_FALL }
+                };
+                traffic.usual_arrival = traffic
+                    .usual_arrival
+                    .combine_with(traffic.buckets.find_arrival_peak(), follow_peak);
+            }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
             let max_rise = threshold * traffic.rise_limit.map_or(f32::INFINITY, |limit| limit.0);
@@ -358,7 +386,8 @@ impl Destinations {
 
     pub fn restore_baselines(&mut self, baselines: Vec<(TrafficKey, Volume)>) {
         for (key, baseline) in baselines {
-            self.traffic.entry(key).or_default().baseline = baseline;
+            let traffic = self.traffic.entry(key).or_default();
+            (traffic.baseline, traffic.usual_arrival) = (baseline, baseline);
         }
     }
 }

@@ -79,8 +79,14 @@ impl<F: AddressFamily> FloodTable<F> {
     }
 
     /// Frees memory. Each step of `pressure`, from 1 on, doubles the samples that a host needs to stay,
-    /// and folds more rows. Returns the dropped rows to `surges`, and the most samples of their hosts.
-    pub fn shrink_rows(&mut self, pressure: u32, surges: &Surges, seed: u64) -> (usize, f32) {
+    /// and folds more rows. Returns the dropped rows to `surges`, and whether a vote may be lost.
+    pub fn shrink_rows(
+        &mut self,
+        pressure: u32,
+        surges: &Surges,
+        seed: u64,
+        rules: &Rules,
+    ) -> (usize, bool) {
         let get_cutoff = |pressure: u32| 2_f32.powi(pressure as i32 - 1).floor();
         let cutoffs = [pressure, pressure.saturating_sub(SURGE_PRIORITY)].map(get_cutoff);
         // The samples of hosts and of sources, by hash. Those that share a counter stay until a later
@@ -125,11 +131,15 @@ impl<F: AddressFamily> FloodTable<F> {
         });
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
+        let unfolded_count = self.rows.len();
         if samples.iter().any(|samples| samples[0] > max_row_count as f32) {
             self.fold_rows(max_row_count.max(1));
         }
         self.rows.shrink_to(self.rows.len() * 2);
-        (dropped_count, max_dropped_samples)
+        let has_lost_flows = max_row_count < MAX_UNFOLDED_ROW_COUNT
+            && self.rows.len() < unfolded_count
+            && !surges.by_key.is_empty();
+        (dropped_count, has_lost_flows || max_dropped_samples >= rules.get_direct_min_samples())
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one

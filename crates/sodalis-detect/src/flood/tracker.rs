@@ -156,9 +156,9 @@ impl<F: AddressFamily> FloodTracker<F> {
         let old_count = table.count_rows();
         let [seed, ..] =
             self.noise_key.draw_host_words(epoch.0 as u32, shrinker.shrink_count as u64);
-        let (dropped_count, max_dropped_samples) =
-            table.shrink_rows(shrinker.pressure, &shrinker.surges, seed);
-        if max_dropped_samples >= rules.get_direct_min_samples() {
+        let (dropped_count, has_lost_votes) =
+            table.shrink_rows(shrinker.pressure, &shrinker.surges, seed, rules);
+        if has_lost_votes {
             self.incomplete_epoch_count = rules.flood_window_epochs.max(1);
         }
         let removed_count = old_count - table.count_rows();

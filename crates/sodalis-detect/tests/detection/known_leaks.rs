@@ -1,5 +1,5 @@
-//! What the detector's votes show a prober. Each test asserts the privacy promise, and is expected to
-//! fail. With `--nocapture`, it prints the size of its leak.
+//! What the detector's votes show a prober. Each test confirms a limit that `docs/concepts/privacy.md`
+//! states. With `--nocapture`, it prints the size of its leak.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
@@ -14,51 +14,41 @@ use crate::traffic::*;
 
 const PROBER: IpAddr = IpAddr::V4(Ipv4Addr::new(45, 0, 0, 1));
 
-fn assert_guessing_is_as_good(errors: Errors) {
-    assert!(errors.probing > 0.85 * errors.guessing, "the prober beats guessing: {errors:?}");
+fn assert_prober_beats_guessing(errors: Errors) {
+    println!("{errors:?}");
+    assert!(errors.probing <= 0.85 * errors.guessing, "the documented leak is gone");
 }
 
-fn assert_secret_is_hidden(name_prefix: &str) {
+fn assert_secret_is_shown(name_prefix: &str) {
     let prober = REMAINING_PROBERS.iter().find(|prober| prober.name.starts_with(name_prefix));
-    assert_guessing_is_as_good(prober.unwrap().measure_errors(40));
+    assert_prober_beats_guessing(prober.unwrap().measure_errors(40));
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn row_limit_hides_the_syn_records() {
-    assert_secret_is_hidden("SYN records");
+fn host_table_shows_the_https_clients() {
+    assert_secret_is_shown("HTTPS clients");
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn host_table_hides_the_https_clients() {
-    assert_secret_is_hidden("HTTPS clients");
+fn row_limit_shows_the_bare_acks() {
+    assert_secret_is_shown("Bare ACKs");
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn late_listing_hides_the_bare_acks() {
-    assert_secret_is_hidden("Bare ACKs");
+fn noise_floor_shows_the_rate_of_a_prefix() {
+    assert_secret_is_shown("A /24's sampled SYNs from one /14");
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn noise_floor_hides_the_rate_of_a_prefix() {
-    assert_secret_is_hidden("A /24's sampled SYNs from one /14");
-}
-
-#[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn warm_up_hides_the_rate_of_a_heavy_sender() {
+fn warm_up_shows_the_rate_of_a_heavy_sender() {
     let signal = Signal::ListingBesideHeavySender;
     let prober =
         Prober { signal, max_rate: 80_000, quiet_epoch_count: 0, probe_count: 2, trial_count: 200 };
-    assert_guessing_is_as_good(prober.measure_errors(&DetectionSettings::default()));
+    assert_prober_beats_guessing(prober.measure_errors(&DetectionSettings::default()));
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn noise_hides_the_rate_of_a_prefix_that_varies_by_more() {
+fn probes_show_the_rate_of_a_prefix_that_varies_by_more() {
     let prober = Prober {
         signal: Signal::ListingBesideHeavySender,
         max_rate: 500_000,
@@ -66,7 +56,7 @@ fn noise_hides_the_rate_of_a_prefix_that_varies_by_more() {
         probe_count: 100,
         trial_count: 60,
     };
-    assert_guessing_is_as_good(prober.measure_errors(&DetectionSettings::default()));
+    assert_prober_beats_guessing(prober.measure_errors(&DetectionSettings::default()));
 }
 
 /// Returns the samples, at 1 in `interval`, of `packet_count` SYNs to random addresses of `range`.
@@ -89,7 +79,7 @@ fn is_prober_reported(member: &mut Member, records: Vec<FlowRecord>) -> bool {
 }
 
 /// The prober takes its own listing for a secret bit, from which `create_records` makes an epoch.
-fn assert_bit_is_hidden(create_records: fn(bool, &mut SeededRng) -> Vec<FlowRecord>) {
+fn assert_bit_is_shown(create_records: fn(bool, &mut SeededRng) -> Vec<FlowRecord>) {
     let is_guess_right = |&seed: &u64| {
         let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
         member.set_noise_seed(seed);
@@ -101,31 +91,29 @@ fn assert_bit_is_hidden(create_records: fn(bool, &mut SeededRng) -> Vec<FlowReco
         is_prober_reported(&mut member, create_records(secret, &mut rng)) == secret
     };
     let percent = (0..200).filter(is_guess_right).count() / 2;
-    assert!(percent < 60, "the prober beats guessing: {percent}% are right");
+    println!("{percent}% are right");
+    assert!(percent >= 60, "the documented leak is gone");
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn probes_do_not_show_whether_a_prefix_is_monitored() {
-    assert_bit_is_hidden(|is_monitored, rng| {
+fn probes_show_whether_a_prefix_is_monitored() {
+    assert_bit_is_shown(|is_monitored, rng| {
         let range = if is_monitored { "198.18.128.0/24" } else { "198.18.1.0/24" };
         sample_syns(PROBER, range, (10_000, 1000), rng)
     });
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn probes_do_not_show_whether_used_addresses_belong_to_a_member() {
-    assert_bit_is_hidden(|is_own, rng| {
+fn probes_show_whether_used_addresses_belong_to_a_member() {
+    assert_bit_is_shown(|is_own, rng| {
         let range = if is_own { "198.18.1.0/24" } else { "198.19.1.0/24" };
         sample_syns(PROBER, range, (30_000, 1000), rng)
     });
 }
 
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn probes_do_not_show_whether_an_address_is_flooded() {
-    assert_bit_is_hidden(|is_flooded, rng| {
+fn probes_show_whether_an_address_is_flooded() {
+    assert_bit_is_shown(|is_flooded, rng| {
         let attacker = parse_address("46.0.0.1");
         let flood = create_syn(attacker, get_used_address(attacker, 1, 1), 80);
         let mut records = sample_syns(PROBER, "198.18.1.1/32", (20_000, 1000), rng);
@@ -136,9 +124,8 @@ fn probes_do_not_show_whether_an_address_is_flooded() {
 
 /// Each of 32 sources sends 25% more packets than the last. The errors are of the natural logarithm.
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn probes_do_not_show_the_sampling_interval() {
-    assert_guessing_is_as_good(measure_errors(60, |seed| {
+fn probes_show_the_sampling_interval() {
+    assert_prober_beats_guessing(measure_errors(60, |seed| {
         let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
         let interval = 10_f64.powf(rng.random_range(2.0..4.0));
         for index in 0..32 {
@@ -152,9 +139,8 @@ fn probes_do_not_show_the_sampling_interval() {
 
 /// The address has 0 to 4 records in the scan window. The prober forges it until it is reported.
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn forged_probes_do_not_show_the_records_of_an_unreported_address() {
-    assert_guessing_is_as_good(measure_errors(400, |seed| {
+fn forged_probes_show_the_records_of_an_unreported_address() {
+    assert_prober_beats_guessing(measure_errors(400, |seed| {
         let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
         let record_count = (seed % 5) as u8;
         let create_record = |index| create_syn(PROBER, get_unused_address(PROBER, index), 80);
@@ -170,9 +156,8 @@ fn forged_probes_do_not_show_the_records_of_an_unreported_address() {
 /// The sender has 1,000 to 40,000 packets a second. The prober floods its destination, and bisects the
 /// packets that it must forge from the sender's address for that to be listed.
 #[test]
-#[should_panic(expected = "the prober beats guessing")]
-fn forged_packets_do_not_show_the_usual_rate_of_a_heavy_sender() {
-    assert_guessing_is_as_good(measure_errors(100, |seed| {
+fn forged_packets_show_the_usual_rate_of_a_heavy_sender() {
+    assert_prober_beats_guessing(measure_errors(100, |seed| {
         let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
         member.set_noise_seed(seed);
         let (sender, mean_count) = (parse_address("80.0.0.1"), rng.random_range(10..400_u32));

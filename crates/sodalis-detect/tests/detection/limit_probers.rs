@@ -55,7 +55,13 @@ impl LimitProber {
 }
 
 /// The probers that must do no better than guessing.
-pub const DEFEATED_PROBERS: [LimitProber; 9] = [
+pub const DEFEATED_PROBERS: [LimitProber; 10] = [
+    LimitProber::new(
+        "SYN records an epoch, by the limit on rows",
+        (0, 1_000_000),
+        SCALE,
+        find_shrink,
+    ),
     LimitProber::new(
         "HTTPS clients in 30 s, by also filling the cache of connections",
         (0, 450_000),
@@ -98,13 +104,7 @@ pub const DEFEATED_PROBERS: [LimitProber; 9] = [
 ];
 
 /// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
-pub const REMAINING_PROBERS: [LimitProber; 5] = [
-    LimitProber::new(
-        "SYN records an epoch, by the limit on rows",
-        (0, 1_000_000),
-        SCALE,
-        find_shrink,
-    ),
+pub const REMAINING_PROBERS: [LimitProber; 4] = [
     LimitProber::new("HTTPS clients in 30 s, up to 5M", (0, 5_000_000), SCALE, fill_clients),
     LimitProber::new("Bare ACKs, by a flood's first epoch", (0, 9_000_000), SCALE, find_omissions),
     LimitProber::new(
@@ -331,14 +331,14 @@ fn scatter_sources(member: &mut Member, sample_count: u32, rng: &mut SeededRng) 
     [3200, 1600, 800, 400, 200, 100].into_iter().fold(66_000, bisect).into()
 }
 
-/// Floods the /24 from the clients' range, in which some /24s get 10 to 25 further records.
+/// Floods the /24 from the clients' range, in which some /24s get 10 to 41 further records.
 fn find_floor(member: &mut Member, sample_count: u32, rng: &mut SeededRng) -> f64 {
     (0..3).for_each(|_| _ = member.run_epoch(draw_syns(CLIENT_RANGE, 2, sample_count, rng)));
     let mut run_epoch = || {
         member.add_records(draw_syns(CLIENT_RANGE, 2, sample_count + 5000, rng));
         for index in 0..64 {
             let range = format!("80.{}.{}.0/24", index / 16, index % 16 * 16);
-            member.add_records(draw_syns(&range, 2, 10 + index % 16, rng));
+            member.add_records(draw_syns(&range, 2, 10 + index / 2, rng));
         }
         list_sources(&member.run_epoch([]).report).len() as f64
     };
