@@ -51,7 +51,7 @@ impl Default for MemberPolicy {
             flood_min_packets_per_second: None,
             flood_min_sampled_packets: None,
             allowlist: Vec::new(),
-            memory_limit_mib: 1024,
+            memory_limit_mib: 2048,
             overrides: Vec::new(),
         }
     }
@@ -155,6 +155,8 @@ pub(crate) struct Rules {
     pub window_epochs: u32,
     pub scan_min_probes: u32,
     pub scan_min_destinations: u32,
+    /// `u32::MAX` while that rule does not apply.
+    pub scan_min_service_addresses: u32,
     pub scan_used_space: bool,
     flood_min_sampled_packets: u32,
     /// The time constant of the baselines, or 0 without them.
@@ -199,6 +201,9 @@ impl Rules {
             scan_min_probes: raise_to_minimum(consortium.scan_min_probes, policy.scan_min_probes),
             flood_min_sampled_packets,
             scan_min_destinations: consortium.scan_min_destinations,
+            scan_min_service_addresses: (consortium.get_min_service_addresses())
+                .filter(|_| policy.scan_min_probes.is_none())
+                .unwrap_or(u32::MAX),
             scan_used_space: consortium.scan_used_space,
             baseline_epochs: consortium.flood_baseline_seconds.div_ceil(epoch_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64
@@ -275,12 +280,13 @@ impl Rules {
 
     /// Returns the part of the memory limit for one of the structures of one address family.
     pub fn get_budget_bytes(&self, structure: Structure) -> usize {
-        // The divisors leave room for two families, for copies during a merge, and for the report.
-        self.memory_limit_bytes
-            / match structure {
+        // Each family has half of the limit. Its parts are fixed, so that no table's contents change the
+        // capacity of another, and they add up to 94% of that half.
+        self.memory_limit_bytes / 2 / match structure {
                 Structure::Destinations => 5,
                 Structure::Rows | Structure::FloodRows => 6,
-                Structure::Window | Structure::UsedSpace | Structure::HeldVotes => 8,
+                Structure::Window | Structure::UsedSpace => 8,
+                Structure::HeldVotes => 16,
                 Structure::UsualRates | Structure::Contacts | Structure::LastingVotes => 32,
             }
     }

@@ -141,7 +141,9 @@ fn probes_show_the_sampling_interval() {
 #[test]
 fn forged_probes_show_the_records_of_an_unreported_address() {
     assert_prober_beats_guessing(measure_errors(400, |seed| {
-        let (mut member, mut rng) = (Member::default(), SeededRng::seed_from_u64(seed));
+        let settings = toml::from_str("scan_min_service_addresses = 0").unwrap();
+        let (mut member, mut rng) =
+            (Member::new(&settings, &create_settings()), SeededRng::seed_from_u64(seed));
         let record_count = (seed % 5) as u8;
         let create_record = |index| create_syn(PROBER, get_unused_address(PROBER, index), 80);
         member.run_epoch((0..record_count).map(create_record));

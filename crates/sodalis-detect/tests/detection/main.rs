@@ -3,6 +3,7 @@
 mod allowlist;
 mod attribution;
 mod baselines;
+mod botnets;
 mod carpet_bombing;
 mod flood_limits;
 mod flood_rule;
@@ -22,6 +23,7 @@ mod ordinary_day;
 mod ordinary_senders;
 mod parallelism;
 mod preparation;
+mod probe_kinds;
 mod prober;
 mod probing;
 mod record_times;

@@ -78,12 +78,22 @@ fn draw_targets(rng: &mut SeededRng) -> Vec<Target> {
 }
 
 fn is_scan(targets: &[Target]) -> bool {
+    let has_repetition = BTreeSet::from_iter(targets).len() < targets.len();
+    let has_one_port =
+        targets.windows(2).all(|it| (it[0].protocol, it[0].port) == (it[1].protocol, it[1].port));
+    let is_single_service = |target: &Target| {
+        !has_repetition
+            && has_one_port
+            && target.kind == PortKind::Service
+            && ![0, 25, 53, 123].contains(&target.port)
+    };
     let targets = BTreeSet::from_iter(targets.iter().filter(|it| it.kind != PortKind::PeerToPeer));
     let count_targets =
         |matches: &dyn Fn(&Target) -> bool| targets.iter().filter(|it| matches(it)).count();
     let services = targets.iter().filter(|target| target.kind == PortKind::Service);
     targets.iter().any(|target| {
-        count_targets(&|it| (it.protocol, it.port) == (target.protocol, target.port)) >= 5
+        count_targets(&|it| (it.protocol, it.port) == (target.protocol, target.port))
+            >= if is_single_service(target) { 3 } else { 5 }
             || count_targets(&|it| it.protocol == TCP && it.address_index == target.address_index)
                 >= 5
     }) || BTreeSet::from_iter(services.clone().map(|it| it.address_index)).len() >= 5
@@ -149,15 +159,15 @@ fn targets_that_do_not_count_hide_no_scan() {
     }
 }
 
+/// A documented limit: a ping sweep leaves the same records.
 #[test]
-#[should_panic(expected = "a monitor was reported")]
-fn monitor_of_five_dead_addresses_is_no_scanner() {
+fn monitor_of_five_dead_addresses_looks_like_a_scanner() {
     let create_ping = |address_index| {
         Target { address_index, protocol: ICMP, port: 0, kind: PortKind::Service }
             .create_record(parse_address("45.1.2.3"))
     };
     let report = Member::default().run_epoch((0..5).map(create_ping)).report;
-    assert!(list_sources(&report).is_empty(), "a monitor was reported");
+    assert_eq!(list_sources(&report), ["45.1.2.0/24"]);
 }
 
 #[test]
@@ -170,7 +180,7 @@ fn light_ipv6_sources_add_up_in_their_ancestors() {
         let create_record = |index: u16| {
             let subnet = if has_new_hosts { index } else { 0 };
             let source = [0x2a01, 1, index / probe_count * stride, subnet, 0, 0, 0, 1];
-            create_probe(source.into(), index as u8)
+            FlowRecord { dst_port: Some(45_000), ..create_probe(source.into(), index as u8) }
         };
         let (end, context) = (probe_count * 200, format!("{probe_count} {stride}"));
         for (indices, expected) in
@@ -205,13 +215,13 @@ fn retries_and_spoofed_sources_add_up_in_no_ipv6_ancestor() {
     }
 }
 
+/// A documented limit: randomly spoofed probes leave the same records.
 #[test]
-#[should_panic(expected = "the /32 got no vote")]
-fn single_probes_of_ipv6_sources_add_up_in_their_ancestors() {
+fn single_probes_of_ipv6_sources_add_up_in_no_ancestor() {
     let records = (0..1000)
         .map(|index: u16| create_probe([0x2a01, 1, index * 64, 0, 0, 0, 0, 1].into(), index as u8));
     let report = Member::default().run_epoch(records).report;
-    assert_eq!(report.count_votes(Level::V6Slash32), 1, "the /32 got no vote");
+    assert_eq!(report.count_votes(Level::V6Slash32), 0);
 }
 
 #[test]
