@@ -46,7 +46,7 @@ fn main() {
                 real_range: parse_prefix(real_range),
                 floods_unused_space,
                 has_distributed_sources,
-                memory_limit_mib: MemberPolicy::default().memory_limit_mib,
+                memory_limit_mib: MemberPolicy::default().memory_limit_mib / 2,
                 seed: 1,
             };
             let outcome = scenario.run_detection();

@@ -282,7 +282,9 @@ impl Rules {
     pub fn get_budget_bytes(&self, structure: Structure) -> usize {
         // Each family has half of the limit. Its parts are fixed, so that no table's contents change the
         // capacity of another, and they add up to 94% of that half.
-        self.memory_limit_bytes / 2 / match structure {
+        self.memory_limit_bytes
+            / 2
+            / match structure {
                 Structure::Destinations => 5,
                 Structure::Rows | Structure::FloodRows => 6,
                 Structure::Window | Structure::UsedSpace => 8,

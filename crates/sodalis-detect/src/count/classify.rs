@@ -173,7 +173,6 @@ pub fn is_bare_segment(record: &FlowRecord) -> bool {
         && is_sent_to_service(record)
 }
 
-
 #[inline]
 pub fn has_small_packets(record: &FlowRecord) -> bool {
     let max_bytes = count_packets(record).saturating_mul(MAX_SMALL_PACKET_BYTES);

@@ -17,12 +17,11 @@ use sodalis_sketch::{Flag, Vector};
 
 use crate::address::{AddressFamily, Ipv4, Ipv6, RangeSet};
 use crate::count::classify::{
-    count_packets, is_established,
-    is_probe, is_server_data, is_syn, is_used_space_probe,
+    count_packets, is_established, is_probe, is_server_data, is_syn, is_used_space_probe,
 };
+use crate::count::connection_records::ConnectionRecords;
 use crate::flood::classify::{Purpose, classify_record, get_packet_bytes};
 use crate::flood::contacts::{hash_peer, hash_server, is_voluntary};
-use crate::count::connection_records::ConnectionRecords;
 use crate::flood::feeds::{FeedRecorder, FeedRun};
 use crate::flood::row::FlowKind;
 

@@ -15,6 +15,8 @@ const FALSE_VOTE_PROBABILITY: f64 = 3e-7;
 const MIN_HOST_COUNT: usize = 16;
 /// The smallest spoofed range that is recognized: an IPv4 /27.
 const MIN_RANGE_SIZE: usize = 32;
+/// The fewest sources that show each other's noise: an IPv4 /21.
+const MIN_RANGE_SOURCE_COUNT: usize = 8;
 /// A random source address does not recur within a flow, so spoofed records have few samples.
 const MAX_SPOOFED_RECORD_SAMPLES: f32 = 4.0;
 /// The bits by which a zone is shorter than a source, and a block than a zone.
@@ -106,16 +108,18 @@ pub fn visit_sources<F: AddressFamily>(
         for zone in split_by_prefix(block, source_shift + RANGE_BITS) {
             let mut zone_means = block_means;
             if zone.len() >= MIN_HOST_COUNT {
-                let [zone_host, zone_source] = [0, source_shift].map(|shift| {
-                    estimate_mean(zone, shift, 1 << (source_shift + RANGE_BITS - shift))
-                });
+                let zone_host = estimate_mean(zone, 0, 1 << (source_shift + RANGE_BITS));
+                let zone_source = estimate_mean(
+                    zone,
+                    source_shift,
+                    measure_range(zone, source_shift).max(MIN_RANGE_SOURCE_COUNT),
+                );
                 zone_means = Means { host: host.max(zone_host), source: source.max(zone_source) };
             }
             for rows in split_by_prefix(zone, source_shift) {
                 let mut means = zone_means;
                 if rows.len() >= MIN_HOST_COUNT {
-                    let varying_bits = rows[0].get_host() ^ rows[rows.len() - 1].get_host();
-                    let size = (varying_bits as usize + 1).next_power_of_two().max(MIN_RANGE_SIZE);
+                    let size = measure_range(rows, 0).max(MIN_RANGE_SIZE);
                     means.host = means.host.max(estimate_mean(rows, 0, size));
                 }
                 if cached.0 != means {
@@ -125,6 +129,12 @@ pub fn visit_sources<F: AddressFamily>(
             }
         }
     }
+}
+
+/// Returns the size of the smallest aligned range with all `rows`, in hosts without their last `shift` bits.
+fn measure_range<F: AddressFamily>(rows: &[FloodRow<F>], shift: u32) -> usize {
+    let varying_bits = (rows[0].get_host() ^ rows[rows.len() - 1].get_host()) >> shift;
+    (varying_bits as usize + 1).next_power_of_two()
 }
 
 /// Returns the independent draws of a source address that `rows` would take.

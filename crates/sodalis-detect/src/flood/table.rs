@@ -5,9 +5,10 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 
+use super::classify::Purpose;
 use super::destinations::Surges;
 use super::noise::get_block_shift;
-use super::row::FloodRow;
+use super::row::{FloodRow, FlowKind};
 use crate::address::AddressFamily;
 use crate::scan::noise::SOURCES_PER_BLOCK;
 use crate::settings::Rules;
@@ -131,14 +132,18 @@ impl<F: AddressFamily> FloodTable<F> {
         });
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
-        let unfolded_count = self.rows.len();
         if samples.iter().any(|samples| samples[0] > max_row_count as f32) {
             self.fold_rows(max_row_count.max(1));
         }
         self.rows.shrink_to(self.rows.len() * 2);
-        let has_lost_flows = max_row_count < MAX_UNFOLDED_ROW_COUNT
-            && self.rows.len() < unfolded_count
-            && !surges.by_key.is_empty();
+        // The shape of these rows depends on the number of their flows.
+        let lacks_flows = |row: &FloodRow<F>| {
+            row.flow_kind == FlowKind::Folded
+                && matches!(row.purpose, Purpose::Segment | Purpose::Datagram)
+                && surges.covers_row(row)
+        };
+        let has_lost_flows =
+            max_row_count < MAX_UNFOLDED_ROW_COUNT && self.rows.iter().any(lacks_flows);
         (dropped_count, has_lost_flows || max_dropped_samples >= rules.get_direct_min_samples())
     }
 

@@ -59,12 +59,12 @@ fn bots_that_share_a_block_are_reported() {
 /// This is the next test at a 32nd of its size.
 #[test]
 fn bots_that_fill_the_scan_window_keep_their_votes() {
-    check_botnet(create_settings().detection.memory_limit_mib / 32, "45.0.0.0/8", 31_250);
+    check_botnet(create_settings().detection.memory_limit_mib / 64, "45.0.0.0/8", 31_250);
 }
 
 /// Run it with `cargo test -p sodalis-detect --test detection million -- --ignored`.
 #[test]
 #[ignore = "takes a minute"]
 fn million_bots_keep_their_votes() {
-    check_botnet(create_settings().detection.memory_limit_mib, "64.0.0.0/3", 1_000_000);
+    check_botnet(create_settings().detection.memory_limit_mib / 2, "64.0.0.0/3", 1_000_000);
 }

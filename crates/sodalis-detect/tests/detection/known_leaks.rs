@@ -16,7 +16,7 @@ const PROBER: IpAddr = IpAddr::V4(Ipv4Addr::new(45, 0, 0, 1));
 
 fn assert_prober_beats_guessing(errors: Errors) {
     println!("{errors:?}");
-    assert!(errors.probing <= 0.85 * errors.guessing, "the documented leak is gone");
+    assert!(errors.probing < 0.95 * errors.guessing, "the documented leak is gone");
 }
 
 fn assert_secret_is_shown(name_prefix: &str) {

@@ -134,6 +134,11 @@ pub(super) enum Victim {
 }
 
 impl Victim {
+    /// Returns another address of the victim's /24.
+    pub fn get_neighbour(self) -> IpAddr {
+        Ipv4Addr::from(USED | (self as u32) << 8 | 11).into()
+    }
+
     pub fn get_address(self) -> IpAddr {
         Ipv4Addr::from(USED | (self as u32) << 8 | 10).into()
     }

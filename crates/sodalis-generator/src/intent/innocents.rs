@@ -130,8 +130,8 @@ fn send_monitor(meter: &mut Meter) {
 /// A GRE or VXLAN tunnel to a flooded prefix, whose rate doubles for a while.
 fn send_tunnel(meter: &mut Meter) {
     let host = meter.get_host(1);
-    let vxlan = FlowRecord::new_udp(host, Victim::UdpPort.get_address(), 49_152, 4789);
-    let packet = meter.choose_value(&[create_gre(host, Victim::Gre.get_address()), vxlan]);
+    let vxlan = FlowRecord::new_udp(host, Victim::UdpPort.get_neighbour(), 49_152, 4789);
+    let packet = meter.choose_value(&[create_gre(host, Victim::Gre.get_neighbour()), vxlan]);
     let factor = if (20..40).contains(&meter.epoch_index) { 2.0 } else { 1.0 };
     meter.send_flow(factor * meter.get_rate(100.0..150_000.0), packet);
 }
