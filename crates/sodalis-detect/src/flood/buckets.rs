@@ -125,11 +125,6 @@ impl Buckets {
         totals.fold(Volume::ZERO, |peak, total| peak.combine_with(total, f32::max))
     }
 
-    /// Returns the most that the open epoch's records have added to one epoch.
-    pub fn find_arrival_peak(&self) -> Volume {
-        self.arrived.iter().fold(Volume::ZERO, |peak, &volume| peak.combine_with(volume, f32::max))
-    }
-
     fn get_total(&self, index: usize) -> Volume {
         let get_volume = |buckets: &[Volume]| buckets.get(index).copied().unwrap_or_default();
         get_volume(&self.arrived) + get_volume(&self.earlier)
@@ -154,6 +149,30 @@ impl Buckets {
 
     pub fn is_empty(&self) -> bool {
         self.arrived.is_empty() && self.earlier.iter().all(|volume| volume.packets == 0.0)
+    }
+}
+
+/// How much an ordinary epoch's records add to the bucket of each age, at the high end. If those records
+/// are late, a flood's prompt ones exceed this long before their bucket exceeds the baseline.
+#[derive(Default)]
+pub struct UsualArrivals(pub Vec<Volume>);
+
+impl UsualArrivals {
+    pub fn find_excess(&self, buckets: &Buckets) -> Volume {
+        let usual = self.0.iter().copied().chain(std::iter::repeat(Volume::ZERO));
+        let excesses = buckets.arrived.iter().zip(usual).map(|(&arrived, usual)| arrived - usual);
+        excesses.fold(Volume::ZERO, |peak, excess| peak.combine_with(excess, f32::max))
+    }
+
+    /// Moves towards the open epoch of `buckets`, with one weight for a rise and another for a fall.
+    pub fn learn_arrivals(&mut self, buckets: &Buckets, rise_weight: f32, fall_weight: f32) {
+        self.0.resize(self.0.len().max(buckets.arrived.len()), Volume::ZERO);
+        let arrived = buckets.arrived.iter().copied().chain(std::iter::repeat(Volume::ZERO));
+        for (usual, arrived) in self.0.iter_mut().zip(arrived) {
+            *usual = usual.combine_with(arrived, |usual, arrived| {
+                usual + (arrived - usual) * if arrived > usual { rise_weight } else { fall_weight }
+            });
+        }
     }
 }
 

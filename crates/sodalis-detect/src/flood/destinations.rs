@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, Prefix, Vector};
 
-use super::buckets::{Buckets, Volume};
+use super::buckets::{Buckets, UsualArrivals, Volume};
 use super::classify::Purpose;
 use super::row::FloodRow;
 use crate::address::AddressFamily;
@@ -21,7 +21,7 @@ const MIN_ADDRESS_SURGE: f32 = 1.0 / 2.0;
 const MIN_BUSY_PREFIX: f32 = 1.0 / 8.0;
 /// The largest part of itself by which a baseline falls in one time constant, so that it outlasts a pause.
 const MAX_FALL: f32 = 1.0 / 8.0;
-/// The weight of a higher value in [`Traffic::usual_arrival`].
+/// The weight of a higher value in [`UsualArrivals`].
 const ARRIVAL_RISE_WEIGHT: f32 = 1.0 / 4.0;
 /// The most by which a baseline rises in one time constant, in thresholds, while a flood has
 /// reported sources. A lasting change of legitimate traffic must become ordinary in the end.
@@ -136,9 +136,7 @@ struct Traffic {
     buckets: Buckets,
     /// The moving average of the complete buckets.
     baseline: Volume,
-    /// A high value of [`Buckets::find_arrival_peak`] in ordinary epochs. If the ordinary records are late,
-    /// a flood's prompt ones exceed this long before their bucket exceeds the baseline.
-    usual_arrival: Volume,
+    usual_arrivals: UsualArrivals,
     /// Of the records that arrived in the open epoch.
     samples: f32,
     packets: f32,
@@ -261,7 +259,7 @@ impl Destinations {
             let warm_up = traffic.warm_up.as_deref();
             let initial_packets = warm_up.map_or(0.0, |it| it.buckets.find_peak().packets);
             let arrival_excess = match initial_packets {
-                0.0 => traffic.buckets.find_arrival_peak() - traffic.usual_arrival,
+                0.0 => traffic.usual_arrivals.find_excess(&traffic.buckets),
                 _ => Volume::ZERO,
             };
             let upper_bound = if initial_packets > 0.0 {
@@ -347,14 +345,11 @@ impl Destinations {
             if rules.has_baselines() && traffic.rise_limit.is_none() {
                 let rise_weight =
                     if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };
-                let follow_peak = |usual: f32, peak: f32| {
-                    usual
-                        + (peak - usual)
-                            * if peak > usual { rise_weight } else { weight * MAX_FALL }
-                };
-                traffic.usual_arrival = traffic
-                    .usual_arrival
-                    .combine_with(traffic.buckets.find_arrival_peak(), follow_peak);
+                traffic.usual_arrivals.learn_arrivals(
+                    &traffic.buckets,
+                    rise_weight,
+                    weight * MAX_FALL,
+                );
             }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
@@ -384,10 +379,11 @@ impl Destinations {
         baselines.filter(|(_, it)| it.get_fraction_of(threshold) >= MIN_BASELINE).collect()
     }
 
-    pub fn restore_baselines(&mut self, baselines: Vec<(TrafficKey, Volume)>) {
+    pub fn restore_baselines(&mut self, baselines: Vec<(TrafficKey, Volume)>, rules: &Rules) {
         for (key, baseline) in baselines {
             let traffic = self.traffic.entry(key).or_default();
-            (traffic.baseline, traffic.usual_arrival) = (baseline, baseline);
+            traffic.baseline = baseline;
+            traffic.usual_arrivals = UsualArrivals(vec![baseline; rules.bucket_count as usize]);
         }
     }
 }

@@ -102,8 +102,8 @@ impl FloodDetector {
 
     pub fn restore_state(&mut self, saved: SavedFloods, rules: &Rules) {
         if rules.has_baselines() {
-            self.ipv4.restore_state(saved.ipv4);
-            self.ipv6.restore_state(saved.ipv6);
+            self.ipv4.restore_state(saved.ipv4, rules);
+            self.ipv6.restore_state(saved.ipv6, rules);
             self.feeds = saved.feeds;
             self.record_loss();
         }

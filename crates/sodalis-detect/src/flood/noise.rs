@@ -109,11 +109,11 @@ pub fn visit_sources<F: AddressFamily>(
             let mut zone_means = block_means;
             if zone.len() >= MIN_HOST_COUNT {
                 let zone_host = estimate_mean(zone, 0, 1 << (source_shift + RANGE_BITS));
-                let zone_source = estimate_mean(
-                    zone,
-                    source_shift,
-                    measure_range(zone, source_shift).max(MIN_RANGE_SOURCE_COUNT),
-                );
+                let is_dense =
+                    split_by_prefix(zone, source_shift).count() >= MIN_RANGE_SOURCE_COUNT;
+                let size =
+                    if is_dense { measure_range(zone, source_shift) } else { 1 << RANGE_BITS };
+                let zone_source = estimate_mean(zone, source_shift, size);
                 zone_means = Means { host: host.max(zone_host), source: source.max(zone_source) };
             }
             for rows in split_by_prefix(zone, source_shift) {

@@ -347,8 +347,8 @@ impl<F: AddressFamily> FloodTracker<F> {
         }
     }
 
-    pub fn restore_state(&mut self, saved: SavedTracker) {
-        self.destinations.restore_baselines(saved.baselines);
+    pub fn restore_state(&mut self, saved: SavedTracker, rules: &Rules) {
+        self.destinations.restore_baselines(saved.baselines, rules);
         for (partition, rates) in self.partitions.iter_mut().zip(saved.usual_rates) {
             [partition.host_rates, partition.source_rates] = rates;
         }

@@ -116,6 +116,8 @@ impl Simulation {
     fn restart_member(&mut self) {
         let saved = postcard::to_stdvec(&self.member.detector.save_window()).unwrap();
         let member = Member::new(&DetectionSettings::default(), &self.settings);
+        // The samples of the flood window are not saved.
+        self.listed_count = 0;
         self.member = Member { epoch: self.member.epoch, ..member };
         self.member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
     }

@@ -28,8 +28,8 @@ struct Service {
     exporter: u8,
     /// The epochs between the exports of a sender.
     export_epochs: u32,
-    /// Whether a record states the time since the last export as its duration.
-    has_durations: bool,
+    /// Whether the senders are exported in different epochs, and not in one flush.
+    is_staggered: bool,
     /// The total packets a second in each epoch.
     get_rate: fn(u32) -> f64,
     /// The epoch from which the traffic goes to another /16.
@@ -44,7 +44,7 @@ impl Service {
             sender_count,
             exporter,
             export_epochs,
-            has_durations: false,
+            is_staggered: false,
             get_rate,
             reroute_epoch,
         }
@@ -72,13 +72,13 @@ const SERVICES: [Service; 11] = [
     Service::new(Vector::Dns, 5, get_daily_rate),
     Service {
         export_epochs: 6,
-        has_durations: true,
+        is_staggered: true,
         ..Service::new(Vector::Gre, 30, get_daily_rate)
     },
     Service::new(Vector::SynAck, 1, |index| 40_000.0 * get_paused_fraction(index)),
     Service {
         export_epochs: 6,
-        has_durations: true,
+        is_staggered: true,
         ..Service::new(Vector::Gre, 30, |index| 300_000.0 * get_paused_fraction(index))
     },
     Service { reroute_epoch: 4 * HOUR, ..Service::new(Vector::Dns, 2, |_| 60_000.0) },
@@ -88,7 +88,7 @@ const SERVICES: [Service; 11] = [
     Service {
         exporter: 3,
         export_epochs: 6,
-        has_durations: true,
+        is_staggered: true,
         ..Service::new(Vector::Gre, 20, |index| 400_000.0 * f64::from(index >= 2 * HOUR + 50))
     },
     Service {
@@ -99,10 +99,10 @@ const SERVICES: [Service; 11] = [
 
 fn add_services(member: &mut Member, epoch_index: u32, rng: &mut SeededRng) {
     for (index, service) in SERVICES.iter().enumerate() {
-        let Service { vector, export_epochs, has_durations, .. } = *service;
+        let Service { vector, export_epochs, is_staggered, .. } = *service;
         let rate = (service.get_rate)(epoch_index) * rng.random_range(0.95..1.05);
         let is_due = |sender: &u8| {
-            let phase = if has_durations { u32::from(*sender) } else { 3 };
+            let phase = if is_staggered { u32::from(*sender) } else { 3 };
             rate > 0.0 && (epoch_index + phase).is_multiple_of(export_epochs)
         };
         let create_record = |sender| {
@@ -112,7 +112,7 @@ fn add_services(member: &mut Member, epoch_index: u32, rng: &mut SeededRng) {
             FlowRecord {
                 packets: Some(packets.max(1.0) as u64),
                 bytes: Some(packets.max(1.0) as u64 * 550),
-                duration_millis: Some(if has_durations { export_epochs * 10_000 } else { 0 }),
+                duration_millis: Some(export_epochs * 10_000),
                 ..create_traffic(vector, source, service.get_destination(index, epoch_index), 0)
             }
         };
@@ -130,6 +130,8 @@ fn create_flood(epoch_index: u32, seed: u64) -> Vec<FlowRecord> {
     let index = (hour as usize + seed as usize) % SERVICES.len();
     let (vector, victim) =
         (SERVICES[index].vector, SERVICES[index].get_destination(index, epoch_index));
+    // A few flows of ACKs are no flood.
+    let vector = if vector == Vector::AckRst { Vector::Syn } else { vector };
     (0..20)
         .map(|bot| create_traffic(vector, [45, hour as u8, bot, 1].into(), victim, 20_000))
         .collect()
@@ -157,7 +159,9 @@ fn check_day(seed: u64) {
         }
         add_services(&mut member, epoch_index, &mut rng);
         let attacks = [create_flood(epoch_index, seed), create_scan(epoch_index)].concat();
-        let attackers = BTreeSet::from_iter(attacks.iter().map(|record| record.src_addr));
+        let held = create_flood(epoch_index.saturating_sub(WINDOW_EPOCHS - 1), seed);
+        let attackers =
+            BTreeSet::from_iter(attacks.iter().chain(&held).map(|record| record.src_addr));
         member.counter.set_exporter(std::net::IpAddr::from([10, 0, 0, 1]));
         member.add_records(attacks);
         if epoch_index == start_index || PARTIAL_EPOCHS.contains(&epoch_index) {

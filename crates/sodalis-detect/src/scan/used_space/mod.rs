@@ -23,7 +23,7 @@ use std::mem;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
-use sodalis_flow::protocol::{ICMP, TCP};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
@@ -153,12 +153,13 @@ pub struct UsedSpace<F: AddressFamily> {
 /// Returns whether `row` may be part of one of the `spoofed` floods.
 #[inline]
 pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &SpoofedFloods) -> bool {
-    let vector = match row.get_protocol() {
-        TCP => Vector::Syn,
-        ICMP => Vector::Icmp,
-        _ => Vector::Udp,
+    let vectors: &[_] = match row.get_protocol() {
+        TCP => &[Vector::Syn, Vector::Tcp],
+        ICMP => &[Vector::Icmp],
+        UDP => &[Vector::Udp],
+        _ => &[Vector::OtherProtocol],
     };
-    spoofed.contains_flood(row.get_destination_prefix(), vector)
+    vectors.iter().any(|&vector| spoofed.contains_flood(row.get_destination_prefix(), vector))
 }
 
 impl<F: AddressFamily> UsedSpace<F> {
