@@ -80,6 +80,8 @@ pub enum Scenario {
     GroupLoss,
     /// One of four groups is slow, lossy, or has bad disks or clocks; every epoch must be complete.
     GroupDegradation,
+    /// One of four groups delays or drops chosen calls; every epoch must be complete.
+    GroupWithholding,
     /// One of four groups is down while another loses its leader; every epoch must be complete.
     GroupAndLeaderLoss,
     /// One of four groups withholds, delays or falsifies its messages; every epoch must be complete.
@@ -113,11 +115,12 @@ const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
 ];
 
 /// With four groups, these 100 seeds follow those of `MIXED_PERCENTAGES`.
-const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 5] = [
+const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 6] = [
     (Scenario::GroupLoss, 40),
-    (Scenario::FaultyGroup, 15),
+    (Scenario::GroupWithholding, 10),
+    (Scenario::FaultyGroup, 10),
     (Scenario::GroupDegradation, 20),
-    (Scenario::GroupAndLeaderLoss, 20),
+    (Scenario::GroupAndLeaderLoss, 15),
     (Scenario::Maintenance, 5),
 ];
 
@@ -174,6 +177,7 @@ impl Scenario {
                 run_group_faults(world.clone(), &GroupFault::draw_degradations(&world)).await
             }
             Self::GroupAndLeaderLoss => run_group_and_leader_loss(world).await,
+            Self::GroupWithholding => run_group_faults(world, &[GroupFault::Withholding]).await,
             Self::FaultyGroup => run_faulty_group(world).await,
             Self::Maintenance => run_maintenance(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,
