@@ -8,11 +8,14 @@ use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::flood::buckets::Volume;
 use crate::flood::destinations::Destination;
+use crate::flood::feeds::MIN_WARM_UP_EPOCHS;
 use crate::scan::row::Row;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 /// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.
 const MAX_PACKET_AGE_SECONDS: u32 = 160;
+/// The shortest warm-up for the kinds of traffic of which legitimate senders have much.
+const MIN_WARM_UP_SECONDS: u32 = 20;
 /// A reflector needs this part of `flood_min_sampled_packets`.
 const REFLECTOR_SAMPLE_FRACTION: f32 = 0.2;
 
@@ -169,6 +172,8 @@ pub(crate) struct Rules {
     pub flood_window_epochs: u32,
     /// The epochs, the open one included, to which a record can add packets.
     pub bucket_count: u32,
+    /// What [`MIN_WARM_UP_SECONDS`] adds to a warm-up of short epochs.
+    pub added_warm_up_epochs: u32,
     /// The consortium's threshold, for an epoch. A member raises its packets and bytes together.
     pub lowest_flood_threshold: Volume,
     pub vote_lifetime_epochs: u32,
@@ -214,6 +219,9 @@ impl Rules {
                 .flood_window_seconds
                 .div_ceil(epoch_seconds)
                 .min(u8::MAX.into()),
+            added_warm_up_epochs: MIN_WARM_UP_SECONDS
+                .div_ceil(epoch_seconds)
+                .saturating_sub(MIN_WARM_UP_EPOCHS),
             bucket_count: MAX_PACKET_AGE_SECONDS.div_ceil(epoch_seconds).max(2),
             lowest_flood_threshold: Volume {
                 packets: min_rate as f32,

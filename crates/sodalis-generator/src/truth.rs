@@ -204,7 +204,6 @@ impl SiteEpoch<'_> {
 
     /// Applies the scan or the flood rule to the prefix that holds the hosts in `host_mask`.
     fn is_reported(&self, report: &Report, host_mask: [bool; MAX_HOST_COUNT]) -> bool {
-        let parameters = &self.traffic.parameters;
         if let Behavior::Flooder(_) = self.population.cohort.behavior {
             return host_mask[0];
         }

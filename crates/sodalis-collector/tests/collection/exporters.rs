@@ -55,7 +55,7 @@ impl DatagramSink for ConnectedSocket {
 fn create_tunnels(first_byte: u8) -> [FlowRecord; 4] {
     [0, 1, 2, 3].map(|index| FlowRecord {
         protocol: 47,
-        packets: 10_000,
+        packets: 20_000,
         ..FlowRecord::new_udp([first_byte, index, 0, 1].into(), [10, 0, first_byte, 1].into(), 0, 0)
     })
 }
@@ -85,8 +85,8 @@ async fn only_the_exporter_that_starts_later_gets_a_warm_up() {
             let records = create_tunnels(first_byte);
             exporters[exporter_index].export_records(&records, 1_800_000_000_000).unwrap();
         }
-        // An IPv4 observation has 24 bytes.
-        let has_all_records = || sink.counts.lock().get_byte_count() >= senders.len() * 4 * 24;
+        // An IPv4 observation has 31 bytes.
+        let has_all_records = || sink.counts.lock().get_byte_count() >= senders.len() * 4 * 31;
         wait_until("the records are counted", has_all_records).await;
         detector.add_counts(&std::mem::take(&mut sink.counts.lock()));
         sources.extend(detector.close_epoch(FIRST_EPOCH + epoch_index).evidence.sources);

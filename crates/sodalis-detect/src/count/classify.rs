@@ -22,8 +22,6 @@ pub const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 const ICMP_ECHO_REQUEST: u8 = 8;
 const ICMPV6_ECHO_REQUEST: u8 = 128;
 
-/// The largest mean packet of a login attempt.
-const MAX_SMALL_PACKET_BYTES: u64 = 600;
 /// The packets that a client sends in one connection with a few failed logins. A check of the
 /// banner has fewer, and a session more.
 pub const LOGIN_PACKETS: RangeInclusive<u64> = 11..=60;
@@ -171,12 +169,6 @@ pub fn is_bare_segment(record: &FlowRecord) -> bool {
         // Some exporters count the padding of an Ethernet frame.
         && has_payload_sizes(record, 20..=26)
         && is_sent_to_service(record)
-}
-
-#[inline]
-pub fn has_small_packets(record: &FlowRecord) -> bool {
-    let max_bytes = count_packets(record).saturating_mul(MAX_SMALL_PACKET_BYTES);
-    record.bytes.is_some_and(|bytes| bytes <= max_bytes)
 }
 
 /// Returns whether `record` is a probe, given that it is addressed to used space.

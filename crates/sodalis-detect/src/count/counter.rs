@@ -47,6 +47,10 @@ const MILLIS_PER_DECISECOND: i64 = 100;
 /// at the default `flood_min_source_packets_per_second` keeps three times the samples that it needs.
 const MIN_SEGMENT_SAMPLING_INTERVAL: u32 = 32;
 
+/// Small DNS answers are many, and only senders of thousands a second matter. One short record in this
+/// many is kept.
+const LOOKUP_STRIDE: u32 = 8;
+
 /// After this many calls, only one in [`INSPECTION_INTERVAL`] looks for servers in unused space,
 /// which only a warning needs.
 const FULLY_INSPECTED_CALL_COUNT: u64 = 1 << 13;
@@ -435,7 +439,7 @@ impl Counter {
 struct Space<F: AddressFamily> {
     all: RangeSet<F::Address>,
     unused: RangeSet<F::Address>,
-    /// Selects the single TCP segments that are kept.
+    /// Selects the single TCP segments and DNS answers that are kept.
     segment_phase: Cell<u32>,
     /// The latest destination of a SYN that is the member's, and its [`IS_UNUSED`] bit.
     last_syn_target: Cell<Option<(F::Address, u8)>>,
@@ -532,17 +536,22 @@ impl<F: AddressFamily> Space<F> {
         {
             counts.connections.add_record(record, (source, destination));
         }
-        let mut stride = 1;
-        if is_established && count_packets(record) == 1 {
-            let interval = record.sampling_interval.map_or(1, u32::from);
-            stride = (MIN_SEGMENT_SAMPLING_INTERVAL >> interval.ilog2()).max(1);
+        let flood_class = classify_record(record);
+        let stride = match (flood_class, count_packets(record)) {
+            (Some((_, Purpose::Lookup)), ..=4) => LOOKUP_STRIDE,
+            (_, 1) if is_established => {
+                let interval = record.sampling_interval.map_or(1, u32::from);
+                (MIN_SEGMENT_SAMPLING_INTERVAL >> interval.ilog2()).max(1)
+            }
+            _ => 1,
+        };
+        if stride > 1 {
             // A Weyl sequence, so that no period in the records aligns with the stride.
             self.segment_phase.update(|phase| phase.wrapping_add(0x9e37_79b9));
             if u64::from(self.segment_phase.get()) * u64::from(stride) >= 1 << 32 {
                 return;
             }
         }
-        let flood_class = classify_record(record);
         let mut class = flood_class.map_or(VECTOR_INDEX_MASK, |(vector, _)| vector as u8);
         if self.unused.contains_value(destination) {
             class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
@@ -551,7 +560,7 @@ impl<F: AddressFamily> Space<F> {
         }
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
             let mut observation = create_observation::<F>(record, (source, destination), class);
-            observation.sampling_interval *= stride;
+            observation.sampling_interval = observation.sampling_interval.saturating_mul(stride);
             let purpose = flood_class.map_or(Purpose::Connection, |(_, purpose)| purpose);
             counts.add_observation(observation, purpose, record, arrival_millis);
         }

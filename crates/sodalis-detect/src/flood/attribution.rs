@@ -19,6 +19,8 @@ use crate::count::classify::FIRST_EPHEMERAL_PORT;
 /// suspects of a group, only the certain ones count.
 const DOUBTS_PER_INNOCENT: u32 = 32;
 const DOUBTS_PER_SLOW_SENDER: u32 = 2;
+/// The load in packets from which half as many streams suffice.
+const OVERWHELMING_LOAD: f32 = 3.0;
 /// A kind of reflector joins the flood of other kinds if it has this load, or this many senders.
 const MIN_JOINING_LOAD: f32 = 1.0 / 16.0;
 const MIN_JOINING_SENDER_COUNT: u32 = 6;
@@ -245,10 +247,12 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
         if !needs_certainty {
             suspects.merge_suspects(&uncertain);
         }
-        if suspects.count < shape.get_requirements().min_sender_count {
+        let peak = suspects.load.find_peak();
+        let sender_weight =
+            if peak.packets >= OVERWHELMING_LOAD && shape == Shape::Stream { 2 } else { 1 };
+        if sender_weight * suspects.count < shape.get_requirements().min_sender_count {
             continue;
         }
-        let peak = suspects.load.find_peak();
         let load =
             if is_flooded && shape.is_unambiguous() { 1.0 } else { peak.packets.max(peak.bytes) };
         let can_join = match vector {

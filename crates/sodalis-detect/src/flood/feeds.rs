@@ -15,8 +15,7 @@ use sodalis_protocol::Epoch;
 use crate::settings::Rules;
 
 /// The first epoch with records may be incomplete, and the second is the first whole one.
-const MIN_WARM_UP_EPOCHS: u32 = 2;
-const MIN_WARM_UP_SECONDS: u32 = 20;
+pub const MIN_WARM_UP_EPOCHS: u32 = 2;
 /// A feed gets another warm-up after it has been silent for this long.
 const MAX_SILENCE_SECONDS: u64 = 1800;
 /// Further feeds get no warm-up.
@@ -136,8 +135,8 @@ impl Feeds {
         if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
             return u32::MAX;
         }
-        let warm_age = MIN_WARM_UP_SECONDS.div_ceil(rules.epoch_seconds).max(MIN_WARM_UP_EPOCHS);
-        let new_feed = Feed { age: 0, warm_age, has_interval, last_epoch: None };
+        let new_feed =
+            Feed { age: 0, warm_age: MIN_WARM_UP_EPOCHS, has_interval, last_epoch: None };
         let feed = self.feeds.entry(key).or_insert(new_feed);
         // Until now its rates were too low by the interval.
         if has_interval && !feed.has_interval {

@@ -74,6 +74,10 @@ impl<F: AddressFamily> FloodRow<F> {
         let counted_length = oldest.checked_sub(newest).filter(|&ticks| ticks > 0)?;
         let window_epochs = rules.flood_window_epochs.max(1);
         let sample_epochs = (length / TICKS_PER_EPOCH).max(window_epochs);
+        let warm_epoch_count = match purpose {
+            Purpose::Control | Purpose::Amplified => warm_epoch_count,
+            _ => warm_epoch_count.saturating_sub(rules.added_warm_up_epochs),
+        };
         // A delta that keeps its flow's start time has its true rate from the third export on.
         let is_initial = oldest > warm_epoch_count.saturating_mul(TICKS_PER_EPOCH)
             || (observation.predates_exporter() && warm_epoch_count < 3 * rules.bucket_count);

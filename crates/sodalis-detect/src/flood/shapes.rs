@@ -24,8 +24,8 @@ const MANY_UNREPEATED_FLOWS: usize = 24;
 const MAX_UNIFORM_DIFFERENCE_BYTES: u16 = 32;
 /// Voice and game packets are shorter than this.
 const MIN_SPRAYED_PACKET_BYTES: u16 = 300;
-/// A name server answers lookups if one in this many of its samples is a small answer.
-const MAX_SAMPLES_PER_LOOKUP: f32 = 8.0;
+/// A name server answers lookups if one in this many of its packets is a small answer.
+const MAX_PACKETS_PER_LOOKUP: f32 = 8.0;
 const QUIC_PORT: u16 = 443;
 
 /// The shape of the traffic of one vector from one sender to one target.
@@ -146,11 +146,11 @@ fn has_uniform_length<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
 }
 
 fn find_main_purpose<F: AddressFamily>(rows: &[FloodRow<F>]) -> Purpose {
-    let mut samples = [0_f32; Purpose::ALL.len()];
-    rows.iter().for_each(|row| samples[row.purpose as usize] += row.samples);
-    samples[Purpose::Lookup as usize] *= MAX_SAMPLES_PER_LOOKUP - 1.0;
+    let mut packets = [0_f32; Purpose::ALL.len()];
+    rows.iter().for_each(|row| packets[row.purpose as usize] += row.estimated_packets);
+    packets[Purpose::Lookup as usize] *= MAX_PACKETS_PER_LOOKUP - 1.0;
     let compare_purposes =
-        |a: &Purpose, b: &Purpose| samples[*a as usize].total_cmp(&samples[*b as usize]);
+        |a: &Purpose, b: &Purpose| packets[*a as usize].total_cmp(&packets[*b as usize]);
     Purpose::ALL.into_iter().max_by(compare_purposes).unwrap_or(Purpose::Connection)
 }
 
@@ -166,6 +166,13 @@ fn is_spray<F: AddressFamily>(rows: &[FloodRow<F>], purpose: Purpose, flows: &Fl
         && flows.source_port_count >= MANY_FLOWS
         && flows.unrepeated_fraction >= 0.98
         && has_uniform_length(rows)
+}
+
+/// A tunnel's header makes full packets exceed the MTU slightly, so they have one later fragment. A flood
+/// that fragments has several.
+fn is_fragmenting_tunnel<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
+    let fragments: f32 = rows.iter().filter(|row| row.is_fragment()).map(|row| row.samples).sum();
+    fragments > 0.0 && fragments <= 0.6 * sum_samples(rows)
 }
 
 /// Returns `None` if only legitimate traffic looks like `rows`, or a flood cannot be told from it.
@@ -196,7 +203,7 @@ fn find_shape<F: AddressFamily>(rows: &[FloodRow<F>], is_one_address: bool) -> O
         Purpose::Session => flows.are_many(flows.source_port_count).then_some(Shape::ManyFlows),
         // A voice trunk has many flows, but RTP uses only even ports.
         _ if flows.are_many(flows.count) => flows.has_odd_port.then_some(Shape::ManyFlows),
-        _ => Some(Shape::Stream),
+        _ => (!is_fragmenting_tunnel(rows)).then_some(Shape::Stream),
     }
 }
 
@@ -232,15 +239,18 @@ pub fn judge_rows<F: AddressFamily>(
     }
 
     let requirements = shape.get_requirements();
-    let min_samples = match shape.is_reflection() {
+    let min_samples = match shape.is_reflection() && shape != Shape::Lookups {
         true => rules.get_reflector_min_samples(),
         false => rules.get_direct_min_samples(),
     };
     let (packets, min_packets) =
         (compute_mean_packets(rows), requirements.min_rate * rules.flood_min_source_packets);
-    if samples < min_samples {
+    if samples < min_samples && shape != Shape::Lookups {
         Verdict::Unknown
-    } else if packets >= min_packets && sender.growth > requirements.min_growth {
+    } else if samples >= min_samples
+        && packets >= min_packets
+        && sender.growth > requirements.min_growth
+    {
         let is_certain = match shape {
             Shape::Stream => packets >= 4.0 * min_packets,
             _ => {

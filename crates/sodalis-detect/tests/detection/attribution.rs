@@ -154,12 +154,13 @@ fn forged_syn_acks_do_not_measure_the_records_of_a_server() {
     );
 }
 
-/// Returns the vectors in the votes for a flood of which half the packets are later fragments. The
+/// Returns the vectors in the votes for a flood of which two thirds of the packets are later fragments. The
 /// blocklist only limits the reflected traffic of a source with a reflection vector.
 fn list_fragmented_vectors(vector: Vector) -> Vec<Vector> {
     let flood = create_senders(vector, 45, 10, 100_000).into_iter().flat_map(|first| {
         let later = FlowRecord { src_port: None, dst_port: None, tcp_flags: None, ..first };
-        [first, FlowRecord { is_later_fragment: true, ..later }]
+        let later = FlowRecord { is_later_fragment: true, ..later };
+        [first, later, later]
     });
     let output = create_idle_member().run_epoch(flood);
     assert_eq!(list_hosts(&output.report).len(), 10);

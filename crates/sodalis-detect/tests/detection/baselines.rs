@@ -96,7 +96,7 @@ fn new_flows_are_a_flood_only_if_several_converge() {
     };
     let plain = DetectionSettings::create_plain();
     for (consortium, flow_count, expected_count) in
-        [(Default::default(), 5, 0), (Default::default(), 6, 6), (plain, 6, 0)]
+        [(Default::default(), 2, 0), (Default::default(), 3, 3), (plain, 3, 0)]
     {
         let mut member = Member::new(&consortium, &create_settings());
         (0..3).for_each(|_| _ = run_epoch(&mut member, 1000, &[]));

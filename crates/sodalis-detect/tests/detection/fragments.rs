@@ -48,7 +48,7 @@ fn create_flows(vector: Vector, source_count: u8, port: u16, rate: u64) -> Vec<F
 fn few_new_tunnels_that_fragment_are_not_listed() {
     for vector in [Vector::Udp, Vector::Gre, Vector::AckRst] {
         for (source_count, rate) in
-            [1, 2, 5].into_iter().flat_map(|n| DATAGRAM_RATES.map(|it| (n, it)))
+            [1, 2].into_iter().flat_map(|n| DATAGRAM_RATES.map(|it| (n, it)))
         {
             let vectors = list_vectors(create_flows(vector, source_count, 50_000, rate));
             assert_eq!(vectors, [], "source_count={source_count} rate={rate}");

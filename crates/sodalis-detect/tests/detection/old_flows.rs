@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 
 use sodalis_detect::Counts;
-use sodalis_flow::{Decoder, ExporterPolicy, FlowRecord};
+use sodalis_flow::{Decoder, ExporterPolicy};
 use sodalis_sketch::Vector;
 
 use crate::flood_traffic::*;

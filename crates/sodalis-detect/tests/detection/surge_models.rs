@@ -80,7 +80,7 @@ pub fn list_surges() -> Vec<(&'static str, Workload)> {
         ("morning at a VPN gateway", create(UDP, (Fixed(4500), Fixed(4500)), CONVERSATION, [1500, 1, 1, 300_000])),
         ("IPsec tunnels fail over", create(ESP, (Fixed(0), Fixed(0)), LARGE, [20, 1, 1, 400_000])),
         ("fragmenting WireGuard tunnels", add_fragments(create(UDP, (Ephemeral, Fixed(51_820)), LARGE, [20, 1, 1, 300_000]))),
-        ("fragmenting GRE tunnels", add_fragments(create(GRE, (Fixed(0), Fixed(0)), LARGE, [4, 1, 1, 400_000]))),
+        ("fragmenting GRE tunnels", add_fragments(create(GRE, (Fixed(0), Fixed(0)), LARGE, [20, 1, 1, 400_000]))),
         ("fragmenting VPN clients", add_fragments(create(UDP, (Fixed(4500), Fixed(4500)), LARGE, [2000, 1, 1, 300_000]))),
         ("VXLAN between sites", create(UDP, (Ephemeral, Fixed(4789)), CONVERSATION, [4, 5000, 1, 400_000])),
         ("a resolver's cold start", create(UDP, (Fixed(53), Ephemeral), LOOKUPS, [4000, COUNTLESS, 1, 150_000])),

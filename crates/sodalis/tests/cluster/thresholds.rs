@@ -17,8 +17,8 @@ fn a_source_needs_three_members_at_the_count_threshold() {
     ];
     let flood_counts = [
         ("11.1.2.7", [0, 0, 500, 500, 0]),
-        ("11.1.3.7", [10, 10, 10, 0, 0]),
-        ("11.1.4.7", [10, 10, 9, 9, 9]),
+        ("11.1.3.7", [2, 2, 2, 0, 0]),
+        ("11.1.4.7", [2, 2, 1, 1, 1]),
     ];
     let create_records = |index: usize| {
         let probes =
