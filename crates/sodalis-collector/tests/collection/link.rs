@@ -118,7 +118,7 @@ async fn flood_above_the_configured_rate_loses_nothing_and_shows_only_a_coarse_s
     };
     run_epoch(&gateway, &uplink, 0, 0).await;
     assert_eq!(measure_frame().await, 1);
-    assert_eq!(run_epoch(&gateway, &uplink, 1, 54_000).await, (54_000, vec![]));
+    assert_eq!(run_epoch(&gateway, &uplink, 1, 50_000).await, (50_000, vec![]));
     assert_eq!(measure_frame().await, 4);
     sleep(Duration::from_secs(300)).await;
     assert_eq!(measure_frame().await, 1);

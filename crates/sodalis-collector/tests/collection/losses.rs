@@ -229,16 +229,16 @@ async fn full_gateway_queue_names_the_member_only_after_an_outage() {
 #[tokio::test(start_paused = true)]
 async fn epoch_that_lacks_records_does_not_make_ordinary_traffic_a_flood() {
     /// Each client sends 10 SYNs a second.
-    fn count_clients(client_count: u32) -> Counts {
+    fn count_clients(indices: std::ops::Range<u32>) -> Counts {
         let mut counts = Counts::default();
-        for index in 0..client_count {
+        for index in indices {
             let source = std::net::Ipv4Addr::from_bits((80 << 24) + (index << 12)).to_string();
             counts.merge_counts(count_syns(&source, "10.0.1.1", 1, 10 * EPOCH_SECONDS));
         }
         counts
     }
 
-    let ordinary = count_clients(20_000);
+    let ordinary = count_clients(0..20_000);
     // The short epoch would end the warm-up, whether or not the first one counts.
     for (fault, short_index) in
         ["restart", "pause", "template", "skip"].into_iter().flat_map(|it| [(it, 1), (it, 2)])
@@ -253,10 +253,11 @@ async fn epoch_that_lacks_records_does_not_make_ordinary_traffic_a_flood() {
             }
             let intake = &gateway.intake;
             intake.advance_watermark(LISTENER, epoch);
-            intake.push_counts(epoch, if is_short { count_clients(10) } else { ordinary.clone() });
+            intake
+                .push_counts(epoch, if is_short { count_clients(0..10) } else { ordinary.clone() });
             // Only baselines that have been learned show this flood.
             if index == 6 {
-                intake.push_counts(epoch, ordinary.clone());
+                intake.push_counts(epoch, count_clients(20_000..40_000));
             }
             match fault {
                 "pause" if is_short => intake.record_loss(epoch, CollectorSuspended),
