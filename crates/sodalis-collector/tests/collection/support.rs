@@ -63,6 +63,7 @@ pub fn count_syns(source: &str, destination: &str, record_count: usize, packets:
         dst_port: Some(23),
         tcp_flags: Some(2),
         packets: Some(packets),
+        duration_millis: Some(0),
         ..FlowRecord::EMPTY
     };
     count_records(&vec![record; record_count])

@@ -57,7 +57,7 @@ impl FloodDetector {
         self.ipv6.contacts.add_contacts(counts.ipv6.contacts.iter().map(|it| it.0), rules);
         for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
             let warm_epoch_count =
-                if rules.has_baselines() { self.feeds.add_run(run, rules) } else { u32::MAX };
+                if rules.has_baselines() { self.feeds.add_run(run) } else { u32::MAX };
             let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
             let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
             self.ipv4.add_observations(ipv4, warm_epoch_count, rules);

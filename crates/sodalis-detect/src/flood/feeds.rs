@@ -130,7 +130,7 @@ pub struct Feeds {
 impl Feeds {
     /// Records the feed of `run`. Returns the epochs from the end of its warm-up to the end of the open
     /// epoch, which is 0 during the warm-up.
-    pub fn add_run(&mut self, run: &FeedRun, rules: &Rules) -> u32 {
+    pub fn add_run(&mut self, run: &FeedRun) -> u32 {
         let (key, has_interval) = (run.feed & !HAS_INTERVAL, run.feed & HAS_INTERVAL != 0);
         if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
             return u32::MAX;
