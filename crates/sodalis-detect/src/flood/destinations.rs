@@ -364,7 +364,7 @@ impl Destinations {
             traffic.warm_up.take_if(|warm_up| {
                 warm_up.added = warm_up.added.map(|added| added + initial_rise);
                 warm_up.buckets.open_epoch(bucket_count).for_each(drop);
-                warm_up.buckets.is_empty()
+                warm_up.buckets.is_empty() && !is_incomplete
             });
             traffic.rise_limit =
                 traffic.rise_limit.and_then(|(rise, count)| Some((rise, count.checked_sub(1)?)));
@@ -373,17 +373,32 @@ impl Destinations {
         });
     }
 
-    pub fn save_baselines(&self, rules: &Rules) -> Vec<(TrafficKey, Volume)> {
-        let threshold = rules.lowest_flood_threshold;
-        let baselines = self.traffic.iter().map(|(&key, traffic)| (key, traffic.baseline));
-        baselines.filter(|(_, it)| it.get_fraction_of(threshold) >= MIN_BASELINE).collect()
+    pub fn save_baselines(&self, rules: &Rules) -> Vec<SavedBaseline> {
+        let baselines = self.traffic.iter().map(|(&key, traffic)| SavedBaseline {
+            key,
+            baseline: traffic.baseline,
+            initial: traffic.warm_up.as_ref().and_then(|warm_up| warm_up.added),
+        });
+        baselines
+            .filter(|it| it.baseline.get_fraction_of(rules.lowest_flood_threshold) >= MIN_BASELINE)
+            .collect()
     }
 
-    pub fn restore_baselines(&mut self, baselines: Vec<(TrafficKey, Volume)>, rules: &Rules) {
-        for (key, baseline) in baselines {
+    pub fn restore_baselines(&mut self, baselines: Vec<SavedBaseline>, rules: &Rules) {
+        for SavedBaseline { key, baseline, initial } in baselines {
             let traffic = self.traffic.entry(key).or_default();
             traffic.baseline = baseline;
             traffic.usual_arrivals = UsualArrivals(vec![baseline; rules.bucket_count as usize]);
+            traffic.warm_up =
+                initial.map(|_| WarmUp { added: initial, ..WarmUp::default() }.into());
         }
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedBaseline {
+    key: TrafficKey,
+    baseline: Volume,
+    /// The part of `baseline` from an unfinished warm-up, which the rest of it must not add again.
+    initial: Option<Volume>,
 }

@@ -9,10 +9,10 @@ use sodalis_sketch::{Kind, Parallelism, Vector};
 
 use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
-use super::buckets::Volume;
 use super::contacts::Contacts;
 use super::destinations::{
-    Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, Surges, TrafficKey,
+    Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
+    TrafficKey,
 };
 use super::noise::RaisedFloors;
 use super::partition::{
@@ -72,7 +72,7 @@ struct Shrinker {
 /// What a restart keeps.
 #[derive(Default, Serialize, Deserialize)]
 pub struct SavedTracker {
-    baselines: Vec<(TrafficKey, Volume)>,
+    baselines: Vec<SavedBaseline>,
     /// Of the hosts and of the sources in each partition.
     usual_rates: Vec<[UsualRates; 2]>,
 }
