@@ -134,6 +134,11 @@ pub(super) enum Victim {
 }
 
 impl Victim {
+    /// Returns another address of the victim's /24.
+    pub fn get_neighbour(self) -> IpAddr {
+        Ipv4Addr::from(USED | (self as u32) << 8 | 11).into()
+    }
+
     pub fn get_address(self) -> IpAddr {
         Ipv4Addr::from(USED | (self as u32) << 8 | 10).into()
     }
@@ -170,7 +175,7 @@ fn send_flood(meter: &mut Meter, packet: FlowRecord) {
 }
 
 fn send_tcp_flood(meter: &mut Meter, victim: Victim, tcp_flags: u8, totals: Range<f64>) {
-    const FLOW_COUNT: u32 = 16;
+    const FLOW_COUNT: u32 = 128;
     let rate = get_flood_rate(meter, totals) / f64::from(FLOW_COUNT);
     let syn = FlowRecord::new_tcp_syn(meter.get_host(1), victim.get_address(), 443);
     for index in 0..FLOW_COUNT {
