@@ -41,7 +41,7 @@ A limit keeps the heaviest `C + pad(r)` candidates, where `r` is the rank of the
 | --- | --- |
 | A baseline for each weight class; weights rounded to 4 bits | A sweep of the weights. With exact weights, probes fit between any two sources. |
 | A baseline for each shard, and a rotation that never changes | One chosen source: it is in its shard's baseline, and the others no longer average out. |
-| Ties in a secret, fresh order | Readings just before and after the chosen source's tie hash |
+| Ties in a secret, fresh order; for rows, [within a shared bucket](row-selection.md) | Readings just before and after the chosen source's tie hash |
 | A mean over 30 days, in which an epoch differs by at most an eighth of the spare rows; none that overflowed | Raising the baseline to its cap |
 | A secret cap, from half to two thirds of the spare rows | What a member above the cap shows |
 | Noise that drifts at 8 periods | Averaging before and after a change |
