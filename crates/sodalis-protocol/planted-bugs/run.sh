@@ -11,7 +11,7 @@ cd "$(dirname "$0")/../../.."
 SOURCE_DIRECTORY=target/planted-bugs/source
 rm -rf "$SOURCE_DIRECTORY"
 mkdir -p "$SOURCE_DIRECTORY"
-cp -R Cargo.toml Cargo.lock .cargo crates "$SOURCE_DIRECTORY"
+cp -R Cargo.toml Cargo.lock .cargo crates fixtures "$SOURCE_DIRECTORY"
 cd "$SOURCE_DIRECTORY"
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-../build}
 

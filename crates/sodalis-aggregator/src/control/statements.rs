@@ -11,9 +11,14 @@ use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet, StatementStore};
 use sodalis_protocol::{Party, is_network_address};
 use tokio::sync::watch;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use crate::context::NodeContext;
+
+/// A set can have thousands of signatures, after an outage or from a faulty group. Verifying them
+/// without a pause would delay this node's Raft heartbeats.
+const EPOCHS_PER_VERIFICATION: usize = 8;
 
 /// A generation of this group's roster, and that of another one which a recipient has kept instead.
 pub type RosterConflict = (u64, u64);
@@ -93,9 +98,18 @@ pub async fn receive_statement_set(
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     receive_certificates(&context, &store, &set).await;
     let mut received = Ok(());
-    store.send_modify(|store| {
-        received = store.receive_statement_set(sender, &set, &state, &consortium);
-    });
+    for part in set.split_by_epochs(EPOCHS_PER_VERIFICATION) {
+        // The leader wakes after the last part, so that it plans all epochs in one batch.
+        store.send_if_modified(|store| {
+            let result = store.receive_statement_set(sender, &part, &state, &consortium);
+            received = std::mem::replace(&mut received, Ok(())).and(result);
+            false
+        });
+        if set.epochs.len() > EPOCHS_PER_VERIFICATION {
+            yield_now().await;
+        }
+    }
+    store.send_modify(|_| {});
     received
         .inspect_err(|error| tracing::debug!(%sender, %error, "rejected a statement set"))
         .map_err(CallError::from_invalid_request)?;

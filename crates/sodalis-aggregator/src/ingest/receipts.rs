@@ -73,13 +73,8 @@ impl Ingest {
             }
             let roster = state.get_roster(context.group);
             let roster = (roster.generation > roster_generation).then(|| roster.clone());
-            // After the decision, an acceptance needs no record, because it can affect no manifest.
-            let is_accepted = state.is_accepted(header.epoch, &header.member, id)
-                || phase >= Phase::Committed
-                    && !state.is_accepting(header.epoch)
-                    && !state.get_fence().covers(header.epoch)
-                    && self.can_restore_wait(&state, &header);
-            let has_new_acceptance = is_accepted && !has_acceptance;
+            let has_new_acceptance =
+                !has_acceptance && self.is_accepted(&state, &header, id, phase);
             if roster.is_some() || expiry.is_elapsed() || has_new_acceptance {
                 return Ok(SubmitResponse::Pending {
                     acceptance: has_new_acceptance
@@ -97,6 +92,21 @@ impl Ingest {
                 Ok(()) = phases.changed() => {}
             }
         }
+    }
+
+    /// After the decision, an acceptance needs no record, because it can affect no manifest.
+    fn is_accepted(
+        &self,
+        state: &GroupState,
+        header: &SubmissionHeader,
+        id: Digest,
+        phase: Phase,
+    ) -> bool {
+        state.is_accepted(header.epoch, &header.member, id)
+            || phase >= Phase::Committed
+                && !state.is_accepting(header.epoch)
+                && !state.get_fence().covers(header.epoch)
+                && self.can_restore_wait(state, header)
     }
 
     /// Returns whether a certificate that arrives now makes the group wait for the member in the next

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::{EPOCH_WINDOW, GroupState, Roster};
 use crate::acceptance::{AcceptanceCertificate, CertificateError};
 use crate::agreement::{Instance, InstanceStatements, Subject};
-use crate::config::MAX_MEMBER_COUNT;
 use crate::ledger::{Entry, EntryApproval, Manifest, Vote};
 use crate::rpc::{Access, Rpc};
 use crate::{Consortium, Digest, Epoch, GroupId, MAX_GROUP_COUNT, SignatureError, Signed};
@@ -92,6 +91,20 @@ pub enum StatementError {
 }
 
 impl StatementSet {
+    /// Returns at least one set, each with up to `epoch_count` of the epochs and without certificates.
+    pub fn split_by_epochs(&self, epoch_count: usize) -> Vec<Self> {
+        let (mut epochs, mut last_entry) =
+            (self.epochs.clone().into_iter(), self.last_entry.clone());
+        let create_part = |_| Self {
+            roster: self.roster.clone(),
+            epochs: epochs.by_ref().take(epoch_count).collect(),
+            certificates: Vec::new(),
+            last_entry: last_entry.take(),
+            fence_end_epoch: self.fence_end_epoch,
+        };
+        (0..self.epochs.len().div_ceil(epoch_count).max(1)).map(create_part).collect()
+    }
+
     /// Removes the large parts that the sender of `receipt` has already.
     pub fn omit_known_parts(&mut self, receipt: &StatementReceipt) {
         self.last_entry.take_if(|entry| entry.epoch < receipt.next_epoch);
@@ -144,10 +157,14 @@ impl EpochStatements {
             self.vote.as_ref().map(|vote| (vote.group, vote.epoch)),
             self.approval.as_ref().map(|approval| (approval.group, approval.epoch)),
         ];
+        // The sender may still use any other version.
+        let versions = consortium.get_versions().iter();
+        let max_member_count =
+            versions.map(|it| it.configuration.members.len()).fold(0, usize::max);
         let is_well_formed = |(hash, manifest): (&Digest, &Arc<Manifest>)| {
             verified.manifests.get(hash) == Some(manifest)
                 || manifest.epoch == epoch
-                    && manifest.contributors.len().max(manifest.gaps.len()) <= MAX_MEMBER_COUNT
+                    && manifest.contributors.len().max(manifest.gaps.len()) <= max_member_count
                     && manifest.compute_hash() == *hash
         };
         if signers.into_iter().flatten().any(|signer| signer != (sender, epoch))

@@ -8,14 +8,16 @@ use bytes::Bytes;
 use sodalis_aggregator::peer_api::ForwardShard;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::A;
+use sodalis_protocol::acceptance::AcceptanceCertificate;
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
-use sodalis_protocol::{Digest, Epoch, GroupSet, Signed};
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Digest, Epoch, Gap, GroupSet, Signed};
 use sodalis_submitter::Submission;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, EPOCH, assert_error_contains, run_cluster_test};
+use crate::cluster::{Cluster, EPOCH, MEMBER_COUNT, assert_error_contains, run_cluster_test};
 
 /// Sends `node` the descriptor of shard 0 of `submission`, and returns the node that has it then.
 async fn upload_blobs(
@@ -55,6 +57,51 @@ fn invalid_headers_are_refused() {
         assert_error_contains(submit_header(&cluster, "m01", &header).await, "signature");
         header.statement.configuration_hash = Digest::default();
         assert_error_contains(submit_header(&cluster, "m01", &header).await, "configuration");
+    });
+}
+
+#[test]
+fn invalid_certificates_are_refused() {
+    run_cluster_test(0, 3, async |cluster| {
+        let [submission, other] = [0, 0].map(|index| cluster.create_submission(index, EPOCH));
+        let keys = TestConsortium::new(MEMBER_COUNT);
+        let certify =
+            |id| (*keys.create_certificate(EPOCH, (&submission.header.member, id, None))).clone();
+        let mut too_small = certify(submission.id);
+        too_small.signatures.pop_last();
+        for (certificate, expected) in [
+            (certify(other.id), "not for the header's submission"),
+            (too_small, "needs 2 signatures, but has 1"),
+            (
+                AcceptanceCertificate { gap: Some(Gap::Epoch), ..certify(submission.id) },
+                "signature of group a",
+            ),
+        ] {
+            let request = Submit {
+                certificate: Some(certificate.into()),
+                ..create_long_poll(&submission.header)
+            };
+            assert_error_contains(
+                cluster.call_machine("m01", "a1", &request, Vec::new()).await,
+                expected,
+            );
+        }
+        assert!(
+            cluster.get_state(A).get_open_epochs().values().all(|it| it.certificates.is_empty())
+        );
+    });
+}
+
+#[test]
+fn early_upload_is_accepted_only_at_the_close() {
+    run_cluster_test(0, 3, async |cluster| {
+        let (epoch, start_time) = (EPOCH + 1, Instant::now());
+        let submission = cluster.create_submission(0, epoch);
+        let _upload = cluster.start_upload(&submission, &[A]);
+        let is_accepted =
+            || cluster.get_state(A).is_accepted(epoch, &submission.header.member, submission.id);
+        cluster.world.wait_until(Duration::from_secs(11), is_accepted).await.unwrap();
+        assert!(start_time.elapsed() >= Duration::from_millis(9_500), "{:?}", start_time.elapsed());
     });
 }
 
