@@ -18,8 +18,8 @@ use tokio::sync::Mutex;
 
 use super::Api;
 use super::budget::SharedValues;
-use super::rendering::{Rendering, SharedRendering};
 use super::error::{ApiError, ApiResult};
+use super::rendering::{Rendering, SharedRendering};
 use super::response_cache::ResponseCache;
 use super::search::{Filter, FilteredQuery, PageQuery};
 use crate::Frontend;
@@ -134,7 +134,7 @@ impl Api {
         &self,
         key: RenderingKey,
         blocklist: Arc<Blocklist>,
-    ) -> ApiResult<Arc<Charged<Rendering>>> {
+    ) -> ApiResult<SharedRendering> {
         let (api, mut recent) = (self.clone(), self.renderings.recent.clone().lock_owned().await);
         let render = move || {
             let now = api.frontend.gateway.get_time();
@@ -143,7 +143,8 @@ impl Api {
                     && other.second.is_none_or(|second| second == now.as_second())
             });
             api.renderings.in_use.find_or_create(key.clone(), || {
-                let rendering = render_selection(api.frontend.clone(), &key, &blocklist, now).charge_budget(&api.budget)?;
+                let rendering = render_selection(api.frontend.clone(), &key, &blocklist, now)
+                    .charge_budget(&api.budget)?;
                 recent.add_response(key, rendering.clone(), rendering.value.byte_count);
                 Ok(rendering)
             })
@@ -152,7 +153,12 @@ impl Api {
     }
 }
 
-fn render_selection(frontend: Arc<Frontend>, key: &RenderingKey, blocklist: &Arc<Blocklist>, now: Timestamp) -> Rendering {
+fn render_selection(
+    frontend: Arc<Frontend>,
+    key: &RenderingKey,
+    blocklist: &Arc<Blocklist>,
+    now: Timestamp,
+) -> Rendering {
     let (Filter { policy, range }, format) = (&key.filter, key.format);
     let selected = frontend.blocklist.selections.select_entries(policy, *range, blocklist);
     let summary = selected.summary.clone();
@@ -162,8 +168,12 @@ fn render_selection(frontend: Arc<Frontend>, key: &RenderingKey, blocklist: &Arc
     });
     // The summary changes with every modification of an entry.
     let version = format!("{summary:?} {:?}", key.second);
-    let hash = Digest::hash_bytes("sodalis entity tag v1", rendering.find_bytes().unwrap_or(version.as_bytes()));
-    rendering.headers = vec![(OMITTED_HEADER, summary.omitted_count.to_string()), ("etag", format!("\"{hash}\""))];
+    let hash = Digest::hash_bytes(
+        "sodalis entity tag v1",
+        rendering.find_bytes().unwrap_or(version.as_bytes()),
+    );
+    rendering.headers =
+        vec![(OMITTED_HEADER, summary.omitted_count.to_string()), ("etag", format!("\"{hash}\""))];
     rendering
 }
 

@@ -14,8 +14,8 @@ use tokio::time::Instant;
 
 use super::Api;
 use super::blocklist::OMITTED_HEADER;
-use super::rendering::{Rendering, SharedRendering};
 use super::error::{ApiError, ApiResult};
+use super::rendering::{Rendering, SharedRendering};
 use super::response_cache::ResponseCache;
 use crate::Frontend;
 
@@ -153,7 +153,9 @@ impl Bouncers {
             Some(body) => body,
             None => {
                 let changes = log.select_changes(poll.clone());
-                let body = Rendering::new(changes.count_bytes(), move |output| changes.write_json(output)).charge_budget(&api.budget)?;
+                let body =
+                    Rendering::new(changes.count_bytes(), move |output| changes.write_json(output))
+                        .charge_budget(&api.budget)?;
                 self.responses.add_response(poll, body.clone(), body.value.byte_count);
                 body
             }
@@ -181,13 +183,18 @@ pub async fn list_decisions(
         Some(blocklist) => blocklist,
         None => api.wait_for_blocklist().await?,
     };
-    let (headers, now) = ([(OMITTED_HEADER, blocklist.summary.omitted_count)], api.frontend.gateway.get_time());
+    let (headers, now) =
+        ([(OMITTED_HEADER, blocklist.summary.omitted_count)], api.frontend.gateway.get_time());
     let (is_lookup, budget) = (filter.is_lookup(), api.budget.clone());
     let render = move || {
-        Rendering::new(size_of_val(&*blocklist.entries), move |output| blocklist.write_decisions(output, &filter, now)).charge_budget(&budget)
+        Rendering::new(size_of_val(&*blocklist.entries), move |output| {
+            blocklist.write_decisions(output, &filter, now)
+        })
+        .charge_budget(&budget)
     };
     // A web request waits for each lookup, so that does not queue behind larger renderings.
-    let body = if is_lookup { render() } else { api.frontend.gateway.host.run_blocking(render).await };
+    let body =
+        if is_lookup { render() } else { api.frontend.gateway.host.run_blocking(render).await };
     Ok((headers, body?.create_response(CONTENT_TYPE)).into_response())
 }
 

@@ -79,7 +79,7 @@ impl Charged<Rendering> {
             let body = Body::from(Bytes::from_owner(BufferOwner(self)));
             return ([(CONTENT_TYPE, content_type)], headers, body).into_response();
         }
-        let response =         stream_response(content_type, |body| async move {
+        let response = stream_response(content_type, |body| async move {
             let _permit = RENDERING_THREADS.acquire().await?;
             send_from_thread(body, move |output| match &self.value.content {
                 Content::Buffered(bytes) => Ok(output.write_all(bytes)?),

@@ -156,7 +156,7 @@ fn create_rolled_back_store() -> (TempDir, EventId, EventId) {
     let old_file = std::fs::read(&path).unwrap();
     let lost_id = record_hosts(&open_store(&directory), 0..8, 10);
     std::fs::write(&path, old_file).unwrap();
-(directory, kept_id, lost_id)
+    (directory, kept_id, lost_id)
 }
 
 #[test]

@@ -85,7 +85,8 @@ fn list_that_is_too_large_to_buffer_is_streamed_whole() {
     assert!(!response.headers().contains_key("content-length"));
     let text = std::io::read_to_string(response.into_body().into_reader()).unwrap();
     assert!(text.matches("/32").count() == 160_000 && text.ends_with("}]}\n"));
-    let fetch_status = || gateway.send_with_token("/v1/blocklist", &[("If-None-Match", &entity_tag)]).status();
+    let fetch_status =
+        || gateway.send_with_token("/v1/blocklist", &[("If-None-Match", &entity_tag)]).status();
     assert_eq!(fetch_status(), 304);
     gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
     assert_eq!(fetch_status(), 200);

@@ -69,12 +69,19 @@ impl Blocklist {
     }
 
     /// Writes the JSON of the current bans that `filter` selects. Like CrowdSec, it writes `null` for none.
-    pub fn write_decisions(&self, output: &mut impl Write, filter: &DecisionFilter, now: Timestamp) -> io::Result<()> {
-        let list_bans = || filter.select_by_address(self).filter(|entry| {
-            self.is_ban(entry)
-                && filter.matches_prefix(entry.prefix)
-                && filter.matches_scenario(is_flood(entry))
-        });
+    pub fn write_decisions(
+        &self,
+        output: &mut impl Write,
+        filter: &DecisionFilter,
+        now: Timestamp,
+    ) -> io::Result<()> {
+        let list_bans = || {
+            filter.select_by_address(self).filter(|entry| {
+                self.is_ban(entry)
+                    && filter.matches_prefix(entry.prefix)
+                    && filter.matches_scenario(is_flood(entry))
+            })
+        };
         let create_decision = |entry: &BlocklistEntry| {
             Decision::new(
                 entry.prefix,

@@ -114,7 +114,8 @@ impl Poll {
 impl DecisionLog {
     /// Returns the changes that the bouncer of `poll` may lack.
     pub fn select_changes(&self, poll: Poll) -> DecisionChanges {
-        let is_selected = |ban: &&Ban| poll.needs_change(ban) && poll.filter.matches_prefix(ban.prefix);
+        let is_selected =
+            |ban: &&Ban| poll.needs_change(ban) && poll.filter.matches_prefix(ban.prefix);
         DecisionChanges { bans: self.bans.iter().filter(is_selected).copied().collect(), poll }
     }
 }
@@ -128,12 +129,18 @@ impl DecisionChanges {
     pub fn write_json(&self, output: &mut impl Write) -> io::Result<()> {
         let Self { poll, bans } = self;
         let create_ban = |ban: &Ban| {
-            Decision::new(ban.prefix, ban.is_flood, (ban.expires - poll.second).max(1).unsigned_abs())
+            Decision::new(
+                ban.prefix,
+                ban.is_flood,
+                (ban.expires - poll.second).max(1).unsigned_abs(),
+            )
         };
         let create_deletion = |ban: &Ban| Decision::new(ban.prefix, ban.is_flood, 0);
         let response = Response {
             new: Sequence(|| bans.iter().filter(|ban| poll.needs_ban(ban)).map(create_ban)),
-            deleted: Sequence(|| bans.iter().filter(|ban| poll.needs_deletion(ban)).map(create_deletion)),
+            deleted: Sequence(|| {
+                bans.iter().filter(|ban| poll.needs_deletion(ban)).map(create_deletion)
+            }),
         };
         Ok(serde_json::to_writer(output, &response)?)
     }
