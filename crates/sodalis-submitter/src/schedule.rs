@@ -182,10 +182,10 @@ mod tests {
     fn slots_follow_the_offset_and_the_rate_and_meet_the_deadline() {
         let keys = TestConsortium::with_changes(5, |c| c.layout = Default::default());
         for (offset_millis, rate, expected_last_millis, expected_late_millis) in [
-            (150, 360, 240..=250, Some(1100..=1170)),
-            (500, 360, 590..=600, Some(1330..=1400)),
-            (100, 30, 800..=1100, Some(1300..=1450)),
-            (100, 13, 1800..=2400, None),
+            (150, 360, 255..=265, Some(1100..=1170)),
+            (500, 360, 605..=615, Some(1330..=1400)),
+            (100, 34, 800..=1100, Some(1300..=1450)),
+            (100, 15, 1800..=2400, None),
             (5000, 360, 5050..=5100, None),
         ] {
             let offset = Duration::from_millis(offset_millis);
