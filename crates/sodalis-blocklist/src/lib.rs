@@ -20,6 +20,7 @@ pub use allowlist::{
 pub use evidence::{Action, Evidence};
 pub use formats::crowdsec::{BouncerKind, Decision, DecisionFilter, DecisionLog, Delivery, Poll};
 pub use formats::misp::MispEvent;
+pub use formats::nftables::NftablesDifferences;
 pub use formats::{Format, FormatContext, format_address_or_prefix};
 pub use listing::{Listing, Listings};
 pub use name_servers::{RootZoneError, parse_root_zone};

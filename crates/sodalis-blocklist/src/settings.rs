@@ -63,6 +63,8 @@ pub struct OutputSettings {
     pub command: Vec<String>,
     #[serde(default)]
     pub policy: OutputPolicy,
+    /// A longer list reaches the `command` of an `nftables` output as differences.
+    pub max_script_entries: Option<usize>,
 }
 
 /// Returns the values of `min_members` that a result can have under `configuration`.
@@ -82,6 +84,10 @@ pub fn find_unreachable_min_members(
 }
 
 impl OutputSettings {
+    pub fn loads_nftables(&self) -> bool {
+        self.format == Format::Nftables && !self.command.is_empty()
+    }
+
     /// Returns `policy`, limited to the actions that `format` can express.
     pub fn resolve_policy(&self) -> anyhow::Result<OutputPolicy> {
         let mut policy = self.policy.clone();
@@ -108,6 +114,10 @@ impl BlocklistSettings {
         for output in &self.outputs {
             let path = output.path.display();
             ensure!(paths.insert(&output.path), "two blocklist.outputs have the path {path}");
+            ensure!(
+                output.max_script_entries.is_none() || output.loads_nftables(),
+                "max_script_entries of {path} needs the format nftables and a command"
+            );
             output
                 .resolve_policy()
                 .with_context(|| format!("invalid policy.actions for {path}"))?;
@@ -153,6 +163,15 @@ impl BlocklistSettings {
                 false => Err(error),
             }
         })
+    }
+
+    /// Returns a warning if the list or an output is enforced without `root_zone_file`.
+    pub fn check_root_zone(&self) -> Option<String> {
+        let is_enforced =
+            self.enforce || self.outputs.iter().any(|output| output.policy.enforce == Some(true));
+        let warning = "the blocklist is enforced without blocklist.root_zone_file, so forged probes \
+                       can get the name servers of some top-level domains blocked";
+        (is_enforced && self.root_zone_file.is_none()).then(|| warning.to_owned())
     }
 
     /// Returns the addresses in `root_zone_file`.

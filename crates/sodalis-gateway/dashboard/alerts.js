@@ -1,12 +1,14 @@
 // Everything that is wrong, in sentences for the top of the page.
 
-import { createElement, createExpandableList } from "./dom.js";
+import { Resource } from "./api.js";
+import { createElement, createExpandableList, setContent } from "./dom.js";
 import { formatEvidence, formatSentence, formatTime } from "./format.js";
+import { listGroupAlerts } from "./groups.js";
 import { listExporters } from "./private-view.js";
 import { createAddressLink } from "./view.js";
 
 /** @import { Content } from "./dom.js" */
-/** @import { Epoch, Status } from "./types.js" */
+/** @import { Epoch, Status, Submission } from "./types.js" */
 
 /** A result is promised within this time of its epoch's close. */
 const MAX_RESULT_DELAY_SECONDS = 30;
@@ -34,17 +36,33 @@ export function isNextResultOverdue(status, newest) {
   return computeAgeSeconds(status, newest) > status.epoch_seconds + MAX_RESULT_DELAY_SECONDS;
 }
 
-/** @param {Status} status */
-export function listAlerts(status) {
+export class AlertPanel {
+  /** @type {Resource<Submission>} */
+  #submission;
+
+  /** @param {() => void} onChange */
+  constructor(onChange) {
+    this.#submission = new Resource(onChange);
+  }
+
+  /** @param {Status} status */
+  renderStatus(status) {
+    setContent("alerts", ...listAlerts(status, this.#submission));
+  }
+}
+
+/**
+ * @param {Status} status
+ * @param {Resource<Submission>} submission
+ */
+function listAlerts(status, submission) {
   // The alerts about groups and the newest epoch state these problems in more detail.
-  const replacedKinds = ["groups_unreachable", "epochs_withheld", "member_absent"];
+  const replacedKinds = ["groups_unreachable", "group_missing", "epochs_withheld", "member_absent"];
   const problems = status.problems.filter(({ kind }) => !replacedKinds.includes(kind));
-  const unreachableGroups = Object.entries(status.groups).filter(([, group]) => !group.is_reachable);
   const alerts = [
-    ...listEpochAlerts(status),
+    ...listEpochAlerts(status, submission),
     ...problems.map(({ message, is_critical }) => (is_critical ? createError : createWarning)(formatSentence(message))),
-    ...unreachableGroups.map(([name, { error }]) =>
-      createError(`Group ${name} is unreachable: ${error ?? "no answer yet"}.`)),
+    ...listGroupAlerts(status),
     ...status.blocklist_outputs.filter(({ error }) => error).map(({ path, error }) =>
       createError(`The blocklist output ${path} is not being applied: ${error}`)),
     ...status.webhooks.filter(({ error }) => error).map(({ name, error }) =>
@@ -58,7 +76,8 @@ export function listAlerts(status) {
   }
   if (status.alarm_epochs.length > 0) {
     const epochs = status.alarm_epochs.join(", ");
-    alerts.push(createError(`The ledger contradicts this member's receipts in epochs ${epochs}; see /v1/alarms.`));
+    alerts.push(createError(`The ledger contradicts this member's receipts in epochs ${epochs}. `,
+      "Request /v1/alarms with the API token for the signed evidence."));
   }
   if (status.own_sources.length > 0) {
     const sources = status.own_sources.map((source) =>
@@ -69,8 +88,11 @@ export function listAlerts(status) {
   return alerts;
 }
 
-/** @param {Status} status */
-function listEpochAlerts(status) {
+/**
+ * @param {Status} status
+ * @param {Resource<Submission>} submission
+ */
+function listEpochAlerts(status, submission) {
   const newest = status.epochs.at(-1);
   if (!newest) {
     return [createWarning("No verified result has arrived yet.")];
@@ -88,11 +110,30 @@ function listEpochAlerts(status) {
     const cause = `${fullCount} members contributed in full, and a result needs ${status.min_contributors}`;
     alerts.push(createError(`The newest epoch is withheld: ${cause}.`));
   }
-  const hint = `/v1/submissions/${newest.epoch} has the cause.`;
+  const describeCause = () => describeSubmission(submission.requestState(`v1/submissions/${newest.epoch}`));
   if (!newest.contributors.includes(status.member)) {
-    alerts.push(createError(`This member is absent from the newest epoch. ${hint}`));
+    alerts.push(createError(`This member is absent from the newest epoch. ${describeCause()}`));
   } else if (newest.partial_contributors.includes(status.member)) {
-    alerts.push(createWarning(`This member's contribution to the newest epoch is partial. ${hint}`));
+    alerts.push(createWarning(`This member's contribution to the newest epoch is partial. ${describeCause()}`));
   }
   return alerts;
+}
+
+/**
+ * Returns why a submission was absent or partial. Without a record, the gateway's error says why.
+ * @param {Submission | Error | undefined} submission
+ */
+function describeSubmission(submission) {
+  if (!submission || submission instanceof Error) {
+    return submission?.message ?? "";
+  }
+  const { inclusion, receipts, losses = [] } = submission;
+  if (inclusion === "included") {
+    const causes = losses.map(({ cause, collector }) => cause.replaceAll("_", " ") + (collector ? ` (${collector})` : ""));
+    return `Cause: ${causes.join(", ") || "unknown"}.`;
+  }
+  const verdicts = Object.entries(receipts).map(([group, { statement }]) => `group ${group}: ${statement.verdict}`);
+  return verdicts.length > 0
+    ? `The receipts for its upload are ${verdicts.join(", ")}.`
+    : "No group has confirmed its upload.";
 }

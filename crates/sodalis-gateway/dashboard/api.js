@@ -73,9 +73,14 @@ function parseJson(text) {
  */
 export class Resource {
   static #RETRY_DELAY_MS = 2000;
+  /** The answer about the previous subject stays this long, so that a quick change does not flicker. */
+  static #SUBJECT_CHANGE_DELAY_MS = 300;
 
   /** @type {T | Error | undefined} */
   #state;
+  /** What `#state` is about. */
+  #stateSubject = "";
+  #subject = "";
   #path = "";
   #version = "";
   #retryTime = Infinity;
@@ -88,21 +93,36 @@ export class Resource {
   }
 
   /**
-   * Returns the newest response, which may be for an earlier `path`. It requests `path` if that or
-   * `version` has changed, once the previous request has ended.
+   * Returns the newest response about `subject`. It requests `path` if any argument has changed, once
+   * the previous request has ended.
    * @param {string} path
    * @param {string} version
+   * @param {string} subject What the user asked for. Its path changes as the view follows the epochs.
    */
-  requestState(path, version = "") {
-    const isOutdated = path !== this.#path || version !== this.#version || performance.now() > this.#retryTime;
-    if (isOutdated && !this.#isLoading) {
+  requestState(path, version = "", subject = path) {
+    if (subject !== this.#subject) {
+      this.#subject = subject;
+      setTimeout(() => this.#discardPreviousSubject(), Resource.#SUBJECT_CHANGE_DELAY_MS);
+    }
+    const isOutdated = path !== this.#path || version !== this.#version || subject !== this.#stateSubject;
+    if ((isOutdated || performance.now() > this.#retryTime) && !this.#isLoading) {
       [this.#path, this.#version, this.#isLoading] = [path, version, true];
       void fetchJson(path).catch((error) => error).then((state) => {
         this.#retryTime = state instanceof Error ? performance.now() + Resource.#RETRY_DELAY_MS : Infinity;
-        [this.#state, this.#isLoading] = [state, false];
+        this.#isLoading = false;
+        if (subject === this.#subject) {
+          [this.#state, this.#stateSubject] = [state, subject];
+        }
         this.#onChange();
       });
     }
     return this.#state;
+  }
+
+  #discardPreviousSubject() {
+    if (this.#stateSubject !== this.#subject) {
+      [this.#state, this.#stateSubject] = [undefined, ""];
+      this.#onChange();
+    }
   }
 }

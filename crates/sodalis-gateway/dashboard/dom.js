@@ -26,16 +26,22 @@ export function setContent(id, ...children) {
 }
 
 /**
- * Like `setContent`, but it waits while the user has selected text inside the element.
+ * Returns whether the user has selected text inside the element. Its content must then stay as it is.
  * @param {string} id
- * @param {Content[]} children
  */
-export function setSelectableContent(id, ...children) {
+export function hasSelection(id) {
   const selection = document.getSelection();
   const range = selection && !selection.isCollapsed ? selection.getRangeAt(0) : undefined;
-  if (!range || !getElement(id, HTMLElement).contains(range.commonAncestorContainer)) {
-    setContent(id, ...children);
-  }
+  return range !== undefined && getElement(id, HTMLElement).contains(range.commonAncestorContainer);
+}
+
+/**
+ * Returns what two nodes must have in common for one to be updated into the other. An element about
+ * a particular address has a `data-key`, so the focus never passes to another address's element.
+ * @param {Node} node
+ */
+function getNodeIdentity(node) {
+  return `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
 }
 
 /**
@@ -43,17 +49,30 @@ export function setSelectableContent(id, ...children) {
  * @param {Element} expected
  */
 function patchChildren(current, expected) {
-  const [oldNodes, newNodes] = [[...current.childNodes], [...expected.childNodes]];
-  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
-  for (const [index, node] of newNodes.entries()) {
-    const old = oldNodes[index];
-    if (!old) {
-      current.append(node);
-    } else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) {
+  /** @type {Map<string, ChildNode[]>} */
+  const unusedNodes = new Map();
+  for (const node of current.childNodes) {
+    const identity = getNodeIdentity(node);
+    unusedNodes.set(identity, unusedNodes.get(identity) ?? []).get(identity)?.push(node);
+  }
+  const nodes = [...expected.childNodes].map((node) => {
+    const old = unusedNodes.get(getNodeIdentity(node))?.shift();
+    if (old instanceof Element && node instanceof Element) {
       patchAttributes(old, node);
       patchChildren(old, node);
-    } else if (!old.isEqualNode(node)) {
-      old.replaceWith(node);
+    } else if (old && old.nodeValue !== node.nodeValue) {
+      old.nodeValue = node.nodeValue;
+    }
+    return old ?? node;
+  });
+  [...unusedNodes.values()].flat().forEach((node) => node.remove());
+  let nextNode = current.firstChild;
+  for (const node of nodes) {
+    // A node that moves loses the focus. The nodes that this skips are moved behind it later.
+    if (node === nextNode || node.contains(document.activeElement)) {
+      nextNode = node.nextSibling;
+    } else {
+      current.insertBefore(node, nextNode);
     }
   }
 }
@@ -124,7 +143,8 @@ export function createPlaceholder(state) {
 }
 
 /**
- * Returns a table with one row for each of `items`, or `emptyText` if there is none.
+ * Returns a table with one row for each of `items`, or `emptyText` if there is none. A row has the
+ * key of its first cell's content.
  * @template T
  * @param {T[]} items
  * @param {[heading: string, className: string, createCell: (item: T) => Content][]} columns
@@ -136,8 +156,11 @@ export function createTable(items, columns, emptyText) {
   }
   const headings = columns.map(([heading, className]) =>
     createElement("th", className === "number" ? className : "", heading));
-  const rows = items.map((item) => createElement("tr", "", ...columns.map(([heading, className, createCell]) =>
-    createElement("td", { class: className, "data-label": heading }, createCell(item)))));
+  const rows = items.map((item) => {
+    const cells = columns.map(([heading, className, createCell]) =>
+      createElement("td", { class: className, "data-label": heading }, createCell(item)));
+    return createElement("tr", { "data-key": cells[0]?.firstElementChild?.getAttribute("data-key") ?? "" }, ...cells);
+  });
   const head = createElement("thead", "", createElement("tr", "", ...headings));
   return createElement("table", columns.length > 4 ? "wide" : "", head, createElement("tbody", "", ...rows));
 }

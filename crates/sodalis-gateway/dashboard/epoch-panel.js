@@ -3,7 +3,7 @@
 import { Resource } from "./api.js";
 import { createExpandableList, createNote, createPlaceholder, createTag, getElement, setContent } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
-import { changeView, readViewNumber } from "./view.js";
+import { changeView, getViewIdentity, readViewNumber } from "./view.js";
 
 /** @import { SourcePage, Status } from "./types.js" */
 
@@ -45,7 +45,7 @@ export class EpochPanel {
     getElement("follow", HTMLButtonElement).disabled = !readViewNumber("epoch") && !readViewNumber("page_epoch");
     const page = epoch === undefined
       ? new Error("Unknown: there is no result yet.")
-      : this.#page.requestState(`v1/epochs/${epoch}/sources?limit=0`);
+      : this.#page.requestState(`v1/epochs/${epoch}/sources?limit=0`, "", getViewIdentity());
     if (!page || page instanceof Error) {
       setContent("epoch-title", String(epoch ?? ""));
       setContent("contributors", createPlaceholder(page));

@@ -3,13 +3,15 @@
 
 import { fetchBlob, Resource } from "./api.js";
 import {
-  createElement, createExpandableList, createPlaceholder, createTable, createTag, getElement, setContent,
-  setSelectableContent,
+  createElement, createExpandableList, createPlaceholder, createTable, createTag, getElement, hasSelection,
+  setContent,
 } from "./dom.js";
 import { findShownEpoch } from "./epoch-panel.js";
 import { createExemptionButton } from "./exemptions.js";
 import { formatCount, formatDateTime, formatEvidence, formatLevel, formatTime } from "./format.js";
-import { changeView, createAddressLink, createViewUrl, FILTER_NAMES, readView, readViewNumber } from "./view.js";
+import {
+  changeView, createAddressLink, createViewUrl, FILTER_NAMES, getViewIdentity, readView, readViewNumber,
+} from "./view.js";
 
 /** @import { EntryPage, Exemption, SourcePage, Status } from "./types.js" */
 /** @typedef {{table: Node, matchCount: number, caption: string} | Error | undefined} ListState */
@@ -69,6 +71,10 @@ export class ListPanel {
       createElement("a", { href: createViewUrl({ list: name || "sources" }), "aria-current": `${name === list}` }, title)));
     getElement("lists", HTMLElement).dataset.list = list;
     this.#renderFilters(status);
+    // The caption, the pager and the export belong to the table, so they wait with it.
+    if (hasSelection("sources")) {
+      return;
+    }
     this.#epoch = list ? undefined : findShownEpoch(status);
     const offset = readViewNumber("offset") ?? 0;
     const query = `${readFilterQuery()}&order=${readView().get("order") ?? "weight"}&offset=${offset}&limit=${PAGE_LENGTH}`;
@@ -79,7 +85,8 @@ export class ListPanel {
     } else if (list === "exemptions") {
       state = mapState(this.#exemptions.requestState("v1/allowlist", version), (all) => describeExemptions(all, offset));
     } else if (this.#epoch !== undefined) {
-      state = mapState(this.#sources.requestState(`v1/epochs/${this.#epoch}/sources?${query}`), describeSources);
+      const page = this.#sources.requestState(`v1/epochs/${this.#epoch}/sources?${query}`, "", getViewIdentity());
+      state = mapState(page, describeSources);
     }
     renderList(state, offset);
   }
@@ -134,13 +141,20 @@ function mapState(state, describeValue) {
 function renderList(state, offset) {
   const { table, matchCount, caption } =
     !state || state instanceof Error ? { table: createPlaceholder(state), matchCount: 0, caption: "" } : state;
+  if (matchCount > 0 && offset >= matchCount) {
+    const lastOffset = PAGE_LENGTH * Math.floor((matchCount - 1) / PAGE_LENGTH);
+    location.replace(createViewUrl({ offset: lastOffset, page_epoch: readViewNumber("page_epoch") }));
+    return;
+  }
   const end = Math.min(offset + PAGE_LENGTH, matchCount);
   setContent("page", end > offset ? `${formatCount(offset + 1)}–${formatCount(end)} of ${formatCount(matchCount)}` : "");
   setContent("source-epoch", caption);
   getElement("previous", HTMLButtonElement).disabled = offset === 0;
-  getElement("next", HTMLButtonElement).disabled = end >= matchCount;
+  // A disabled button would lose the focus while a page loads.
+  getElement("next", HTMLButtonElement).disabled = state !== undefined && end >= matchCount;
   getElement("export", HTMLButtonElement).disabled = matchCount === 0;
-  setSelectableContent("sources", table);
+  // A response without rows despite matches is for a page beyond the last, and is being replaced.
+  setContent("sources", matchCount > 0 && !(table instanceof HTMLTableElement) ? createPlaceholder(undefined) : table);
 }
 
 /** @param {SourcePage} page */

@@ -1,6 +1,6 @@
 // Polls the gateway's status, renders the page from it, and asks for the API token if necessary.
 
-import { listAlerts } from "./alerts.js";
+import { AlertPanel } from "./alerts.js";
 import { fetchJson, hasToken, storeToken, UnauthorizedError } from "./api.js";
 import { createElement, getElement, setContent } from "./dom.js";
 import { EpochPanel } from "./epoch-panel.js";
@@ -19,7 +19,8 @@ const STATUS_TIMEOUT_MS = 4000;
 const loginForm = getElement("login", HTMLFormElement);
 const tokenInput = getElement("token", HTMLInputElement);
 const signOutButton = getElement("sign-out", HTMLButtonElement);
-const exemptionEditor = new ExemptionEditor(renderPage);
+const alertPanel = new AlertPanel(renderPage);
+const exemptionEditor = new ExemptionEditor(renderAfterUserAction);
 const epochPanel = new EpochPanel(renderPage);
 const listPanel = new ListPanel(renderPage);
 const verdictPanel = new VerdictPanel(renderPage);
@@ -40,7 +41,10 @@ function renderPage() {
     const age = status && !needsToken ? ` This page is out of date: it shows the state at ${formatTime(status.time)}.` : "";
     setContent("alerts", createElement("div", needsToken ? "warning" : "bad", statusError.message + age));
   } else if (status) {
-    setContent("alerts", ...listAlerts(status));
+    alertPanel.renderStatus(status);
+  }
+  // The panels follow the view even without a new status, so that none answers an earlier question.
+  if (status && !needsToken) {
     renderOverview(status);
     renderPrivateView(status);
     epochPanel.renderStatus(status);
@@ -50,6 +54,14 @@ function renderPage() {
     // The history follows a result after a moment, so it is also requested every 10 s.
     verdictPanel.renderStatus(status, version + status.time.slice(0, 18));
   }
+}
+
+function renderAfterUserAction() {
+  // A selection would keep the previous table on display.
+  if (!document.getSelection()?.isCollapsed) {
+    document.getSelection()?.empty();
+  }
+  renderPage();
 }
 
 async function pollStatus() {
@@ -74,12 +86,6 @@ loginForm.addEventListener("submit", (event) => {
   changeToken(tokenInput.value.trim());
 });
 signOutButton.addEventListener("click", () => changeToken(""));
-window.addEventListener("hashchange", () => {
-  // A selection would keep the previous view's table on display.
-  if (!document.getSelection()?.isCollapsed) {
-    document.getSelection()?.empty();
-  }
-  renderPage();
-});
+window.addEventListener("hashchange", renderAfterUserAction);
 
 void pollStatus();

@@ -4,6 +4,7 @@ import { computeAgeSeconds, isNextResultOverdue } from "./alerts.js";
 import { createBarChart, createSparkline } from "./charts.js";
 import { createElement, createNote, createTable, createTag, setContent } from "./dom.js";
 import { formatCount, formatPercentage, formatSeconds, formatTime } from "./format.js";
+import { createGroupTags } from "./groups.js";
 import { describeEnforcement, isUnknown } from "./private-view.js";
 import { createViewUrl, readViewNumber } from "./view.js";
 
@@ -15,9 +16,7 @@ const MAX_TREND_COUNT = 9;
 export function renderOverview(status) {
   setContent("member", status.member);
   setContent("time", formatTime(status.time));
-  setContent("groups", ...Object.entries(status.groups).map(([name, group]) => group.is_reachable
-    ? createTag(`group ${name}: ${group.live_node_count} nodes`, "good")
-    : createTag(`group ${name}: unreachable`, "bad")));
+  setContent("groups", ...createGroupTags(status));
   setContent("figures", ...createEpochFigures(status), ...createBlocklistFigures(status));
   renderLatencies(status.epochs);
   const published = status.epochs.filter((epoch) => epoch.status === "published");

@@ -115,6 +115,23 @@ export interface Collector {
   health: { listeners: { exporters: Exporter[] }[] };
 }
 
+export interface Submission {
+  inclusion: string | null;
+  receipts: Record<string, { statement: { verdict: string } }>;
+  losses?: { cause: string; collector: string | null }[];
+}
+
+export interface Group {
+  is_reachable: boolean;
+  is_silent: boolean;
+  is_spare: boolean;
+  is_in_maintenance: boolean;
+  has_leader: boolean;
+  node_count: number;
+  live_node_count: number;
+  error: string | null;
+}
+
 export interface Status {
   member: string;
   time: string;
@@ -122,7 +139,7 @@ export interface Status {
   members: string[];
   min_contributors: number;
   member_bands: number[];
-  groups: Record<string, { is_reachable: boolean; live_node_count: number; error: string | null }>;
+  groups: Record<string, Group>;
   problems: { kind: string; message: string; is_critical: boolean }[];
   epochs: Epoch[];
   alarm_epochs: number[];

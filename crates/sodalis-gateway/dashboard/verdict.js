@@ -2,7 +2,7 @@
 
 import { Resource } from "./api.js";
 import {
-  createElement, createExpandableList, createNote, createPlaceholder, createTable, getElement, setSelectableContent,
+  createElement, createExpandableList, createNote, createPlaceholder, createTable, getElement, hasSelection, setContent,
 } from "./dom.js";
 import { createExemptionButton } from "./exemptions.js";
 import { formatCount, formatDateTime, formatEvidence, formatLevel } from "./format.js";
@@ -42,7 +42,10 @@ export class VerdictPanel {
     const isComplete = COMPLETE_SEARCH.test(search);
     getElement("verdict", HTMLElement).hidden = !isComplete;
     const state = isComplete ? this.#explanation.requestState(`v1/explain/${search}?epochs=0`, version) : undefined;
-    setSelectableContent("verdict", ...(!state || state instanceof Error
+    if (hasSelection("verdict")) {
+      return;
+    }
+    setContent("verdict", ...(!state || state instanceof Error
       ? [createPlaceholder(state)]
       : [describePolicy(state, status), describeHistory(state)].map((nodes) => createElement("div", "", ...nodes))));
   }

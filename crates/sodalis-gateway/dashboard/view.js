@@ -13,6 +13,11 @@ export function readView() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
+/** Returns a text that differs between any two views. */
+export function getViewIdentity() {
+  return `#${readView()}`;
+}
+
 /**
  * @param {string} name
  * @returns {number | undefined} The parameter, if it is a whole number.
@@ -42,5 +47,5 @@ export function changeView(changes) {
  */
 export function createAddressLink(prefix) {
   const href = createViewUrl({ ...Object.fromEntries(FILTER_NAMES.map((name) => [name, ""])), search: prefix });
-  return createElement("a", { class: "address", href, draggable: "false" }, prefix);
+  return createElement("a", { class: "address", href, draggable: "false", "data-key": prefix }, prefix);
 }

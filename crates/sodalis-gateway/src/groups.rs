@@ -37,6 +37,8 @@ pub struct GroupHealth {
     /// Whether the group evaluates only if one of the other three fails.
     pub is_spare: bool,
     pub is_in_maintenance: bool,
+    /// Whether the node that answered knows a leader, for which a group needs most of its voters.
+    pub has_leader: bool,
     pub node_count: usize,
     pub live_node_count: usize,
     /// The newest configuration version that the group knows.
@@ -157,6 +159,7 @@ impl Gateway {
         let health = GroupHealth {
             is_reachable: true,
             is_in_maintenance: status.liveness.is_in_maintenance,
+            has_leader: status.leader.is_some(),
             node_count: status.roster.nodes.len(),
             live_node_count: live_peers.len(),
             configuration_version: status.configuration_version,

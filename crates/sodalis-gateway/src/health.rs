@@ -7,11 +7,12 @@ use std::time::Duration;
 use serde::Serialize;
 use sodalis_collector::intake::{FlowHistory, Intake};
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::ledger::{Entry, Status};
-use sodalis_protocol::{Epoch, Party};
+use sodalis_protocol::ledger::{AbortReason, Entry, Status};
+use sodalis_protocol::{Epoch, GroupId, Party};
 use tokio::time::Instant;
 
 use super::Gateway;
+use super::groups::GroupHealth;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Exporters commonly repeat their templates once a minute.
@@ -20,6 +21,8 @@ const NO_FLOWS_TIMEOUT_MILLIS: u64 = 60_000;
 /// `MIN_CRITICAL_WITHHELD_SECONDS`. Fewer follow from every restart in a small consortium.
 const MIN_CRITICAL_WITHHELD_COUNT: u64 = 3;
 const MIN_CRITICAL_WITHHELD_SECONDS: u64 = 30;
+/// A single epoch can fail without a lasting fault.
+const MIN_CRITICAL_FAILED_COUNT: u64 = 2;
 /// Every epoch has a write, so a disk that still fails renews its error within this many.
 const DISK_ERROR_EPOCH_COUNT: u64 = 2;
 
@@ -40,11 +43,15 @@ type Finding = Option<(String, bool)>;
 pub(super) struct ResultHealth {
     /// The first and the last epoch that were withheld since the last published one.
     withheld_epochs: Option<(Epoch, Epoch)>,
+    /// The first and the last epoch of the failures at the ledger's end, and the reason of the last.
+    failed_epochs: Option<(Epoch, Epoch, Option<AbortReason>)>,
     is_absent: bool,
     /// The first epoch without an entry, and since when it has been that one.
     head: Option<(Epoch, Instant)>,
     /// By consumer, the epoch whose findings it has awaited for longer than one download may take.
     pub awaited_epochs: BTreeMap<&'static str, Epoch>,
+    /// Set at the start, if the blocklist is enforced without `root_zone_file`.
+    pub root_zone_warning: Option<String>,
 }
 
 impl Gateway {
@@ -65,6 +72,9 @@ impl Gateway {
     /// Logs each problem when it begins and ends, and keeps its metric current.
     pub async fn monitor_health(&self, intake: &Intake) -> Infallible {
         let mut previous = self.run_checks(intake);
+        if let Some(warning) = &self.result_health.lock().root_zone_warning {
+ tracing::warn!(kind = "root_zone_missing", "{warning}");
+}
         loop {
             if let Some(epoch) = self.ledger.get_head().next_epoch.get_previous()
                 && epoch > self.get_start_epoch()
@@ -91,32 +101,43 @@ impl Gateway {
     }
 
     fn update_result_health(&self, entry: &Entry) {
-        let Some(manifest) = entry.outcome.get_manifest() else { return };
+        let Some(manifest) = entry.outcome.get_manifest() else {
+            let reason = self.summarize_entry(entry).reason;
+            let failed_epochs = &mut self.result_health.lock().failed_epochs;
+            let first_epoch = failed_epochs.map_or(entry.epoch, |(first, ..)| first);
+            *failed_epochs = Some((first_epoch, entry.epoch, reason));
+            return;
+        };
         let mut health = self.result_health.lock();
+        health.failed_epochs = None;
         health.is_absent = !manifest.contributors.contains_key(&self.member);
         let first_epoch = health.withheld_epochs.map_or(entry.epoch, |(first, _)| first);
         let is_withheld = entry.outcome.get_status() == Status::Withheld;
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 12] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 15] {
         let is_absent = self.result_health.lock().is_absent;
+        let root_zone_warning = self.result_health.lock().root_zone_warning.clone();
         let contradiction =
             self.ledger.get_contradiction().or(self.ledger.get_configuration_fork());
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
             ("groups_unreachable", self.check_groups()),
+            ("group_missing", self.describe_missing_groups().map(|message| (message, false))),
             ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
             ("ledger_stalled", self.check_ledger_time()),
             ("signing_key_missing", self.check_signing_key()),
             ("result_awaited", self.check_awaited_results()),
             ("collector_unreachable", check_collectors(intake)),
             ("no_flows", self.check_flows(intake)),
+            ("epochs_failing", self.check_failed_epochs()),
             ("epochs_withheld", self.check_withheld_epochs()),
             ("member_absent", is_absent.then(|| (absence.to_owned(), false))),
             ("sources_out_of_scope", self.check_scope()),
             ("disk_failing", self.check_disk()),
             ("ledger_contradicted", contradiction.map(|message| (message, true))),
+            ("root_zone_missing", root_zone_warning.map(|message| (message, false))),
         ]
     }
 
@@ -140,7 +161,7 @@ impl Gateway {
         {
             None
         } else if has_stopped && now_millis > timing.get_close_millis(epoch) + limit_millis {
-            Some((format!("the result of epoch {epoch} is overdue"), true))
+            Some((self.append_missing_groups(format!("the result of epoch {epoch} is overdue")), true))
         } else if timing.get_start_millis(epoch) > now_millis.saturating_add(limit_millis) {
             Some((format!("the ledger continues at epoch {epoch}, which is in the future"), true))
         } else {
@@ -172,6 +193,36 @@ impl Gateway {
         let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
         let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();
         (names.len() > 1).then(|| (format!("groups {} are unreachable", names.join(", ")), true))
+    }
+
+    /// Names each group that may be unable to take part in an epoch, with the evidence.
+    fn describe_missing_groups(&self) -> Option<String> {
+        let describe_group = |(group, health): (GroupId, &GroupHealth)| {
+            let state = match health {
+                GroupHealth { is_reachable: false, error: Some(_), .. } => "is unreachable",
+                GroupHealth { is_reachable: true, has_leader: false, .. } => "has no leader",
+                GroupHealth { is_silent: true, .. } => "does not answer the other groups",
+                _ => return None,
+            };
+            Some(format!("group {group} {state}"))
+        };
+        let texts = Vec::from_iter(self.group_health.lock().iter_by_group().filter_map(describe_group));
+        (!texts.is_empty()).then(|| texts.join(", "))
+    }
+
+    fn append_missing_groups(&self, message: String) -> String {
+        match self.describe_missing_groups() {
+            Some(groups) => format!("{message}; {groups}"),
+            None => message,
+        }
+    }
+
+    fn check_failed_epochs(&self) -> Finding {
+        let (first_epoch, last_epoch, reason) = self.result_health.lock().failed_epochs?;
+        let reason = reason.map_or(String::new(), |reason| format!(" ({reason})"));
+        let message = format!("every epoch has failed since epoch {first_epoch}{reason}");
+        let is_critical = first_epoch + MIN_CRITICAL_FAILED_COUNT <= last_epoch + 1;
+        Some((self.append_missing_groups(message), is_critical))
     }
 
     /// A gateway that has never had flows stays healthy, because it is set up before its exporters.

@@ -4,7 +4,7 @@
 mod bird;
 pub mod crowdsec;
 pub mod misp;
-mod nftables;
+pub mod nftables;
 
 use std::io::{self, Write};
 use std::sync::LazyLock;
@@ -182,12 +182,24 @@ impl Format {
         contents
     }
 
-    /// Hashes what a program loads from [`Self::render_file`], apart from comments and the time.
-    pub fn hash_rules(self, blocklist: &Blocklist, context: FormatContext) -> Digest {
-        let contents =
-            self.render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context });
-        let lines = contents.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
-        Digest::hash_value("sodalis output rules v1", &Vec::from_iter(lines))
+    /// Hashes what a program loads from `contents`, apart from comments and the time. `contents` is
+    /// what [`Self::render_file`] returned for `blocklist`.
+    pub fn hash_rules(
+        self,
+        contents: &[u8],
+        blocklist: &Blocklist,
+        context: FormatContext,
+    ) -> Digest {
+        let mut rules = match self {
+            Self::Nftables | Self::Misp => {
+                &self.render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context })
+            }
+            _ => contents,
+        };
+        while rules.starts_with(b"#") {
+            rules = rules.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
+        }
+        Digest::hash_bytes("sodalis output rules v1", rules)
     }
 }
 

@@ -146,7 +146,7 @@ export async function showFailures({ page, proxy, waitForText, signIn, runStep }
 
   await runStep("withhold");
   await waitForText("#alerts", "withheld: 3 members contributed in full, and a result needs 5");
-  await waitForText("#alerts", "This member is absent");
+  await waitForText("#alerts", /This member is absent from the newest epoch\. This gateway (did not submit|has no record)/);
   await runStep("fail");
   await waitForText("#alerts", "The newest epoch failed");
   await waitForText("#sources", "The epoch is failed, so its sources are unknown.");
@@ -154,4 +154,118 @@ export async function showFailures({ page, proxy, waitForText, signIn, runStep }
   await runStep("wait");
   await waitForText("#alerts", /Results are overdue.*silent for over a minute: 127\.0\.0\.1/);
   await waitForText("#figures", /Blocklist\s*unknown/);
+}
+
+/** @param {Context} context */
+export async function keepFocusOnHost({ page, waitForText, signIn, runStep }) {
+  await signIn();
+  await page.getByRole("link", { name: "Blocklist" }).click();
+  await page.getByRole("button", { name: "Exempt 11.0.5.1/32" }).focus();
+  // The new hosts move that one from the first row to the sixth.
+  await runStep("publish");
+  await waitForText("#page", "1–12 of 30");
+  await page.keyboard.press("Enter");
+  assert.equal(await page.inputValue("#exemption-prefix"), "11.0.5.1/32");
+  const expected = Array.from({ length: 12 }, (_, index) => `11.0.${index}.1/32`);
+  assert.deepEqual(await page.locator("#sources tbody a").allInnerTexts(), expected);
+}
+
+/** @param {Context} context */
+export async function confirmRiskyExemptions({ page, waitForText, signIn }) {
+  await signIn();
+  await page.getByRole("link", { name: "Exemptions" }).click();
+  /** @param {string} prefix */
+  const requestExemption = async (prefix) => {
+    await page.click("#add-exemption");
+    await page.getByLabel("Reason").fill("test");
+    await page.fill("#exemption-prefix", prefix);
+    await page.keyboard.press("Enter");
+    await page.keyboard.press("Enter");
+  };
+  for (const [prefix, expected] of Object.entries({
+    "11.0.0.1": "11.0.0.1/32 is already exempt permanently (contract)",
+    "::ffff:11.0.0.1": "11.0.0.1/32 is already exempt",
+    "2A00:0001:0::/64": "2a00:1::/64 is already exempt",
+    "0.0.0.0/0": "covers every IPv4 address",
+    "2000::/3": "covers more than a /32",
+  })) {
+    await requestExemption(prefix);
+    await waitForText("#exemption-dialog", expected);
+    await page.click("#exemption-cancel");
+  }
+  await page.reload();
+  await waitForText("#sources", /11\.0\.0\.1\/32\s*contract.*2a00:1::\/64\s*contract/);
+  await waitForText("#page", "1–2 of 2");
+
+  await requestExemption("11.0.0.1");
+  await page.getByLabel("Exempt it anyway").check();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await waitForText("#sources", /11\.0\.0\.1\/32\s*test/);
+}
+
+/** @param {Context} context */
+export async function emptyLastPage({ page, waitForText, signIn }) {
+  await signIn();
+  await page.getByRole("link", { name: "Exemptions" }).click();
+  await waitForText("#page", "1–12 of 13");
+  await page.click("#next");
+  await page.getByRole("button", { name: "End exemption 11.0.0.13/32" }).click();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await waitForText("#page", "1–12 of 12");
+  assert.equal(await page.locator("#sources tbody tr").count(), 12);
+
+  await page.evaluate(() => location.assign("#list=blocklist&offset=120"));
+  await waitForText("#page", "25–30 of 30");
+  await waitForText("#sources", "12.0.29.1/32");
+}
+
+/** @param {Context} context */
+export async function selectTableText({ page, waitForText, signIn, runStep }) {
+  await signIn();
+  await page.locator("#sources tbody a").first().selectText();
+  await runStep("fail");
+  await waitForText("#epoch-title", "180000003");
+  await page.waitForResponse(/v1\/status/);
+  assert.match(await page.innerText("#lists"), /in epoch 180000002.*11\.0\.0\.0\/24.*1–12 of 30/s);
+  await page.evaluate(() => getSelection()?.empty());
+  await waitForText("#lists", /in epoch 180000003.*The epoch is failed/s);
+}
+
+/** @param {Context} context */
+export async function lookUpWithoutGateway({ page, proxy, waitForText, signIn }) {
+  await signIn();
+  for (const [mode, expected] of /** @type {const} */ ([["reset", "cannot be reached"], ["hang", "Loading…"]])) {
+    proxy.mode = "forward";
+    await page.fill("#search", "13.0.0.1");
+    await waitForText("#verdict", "13.0.0.1/32 is not listed");
+    await waitForText("#sources", "Nothing in this epoch matches.");
+    proxy.mode = mode;
+    await page.locator("body.outdated").waitFor();
+    await page.fill("#search", "11.0.0.1");
+    await waitForText("#verdict", expected);
+    await waitForText("#sources", expected);
+  }
+}
+
+/** @param {Context} context */
+export async function showGroups({ page, waitForText, signIn }) {
+  const healthy = { is_reachable: true, has_leader: true, node_count: 3, live_node_count: 3 };
+  /** @type {Record<string, object>} */
+  let groups = { a: healthy, b: { ...healthy, live_node_count: 2 }, c: healthy, d: { ...healthy, is_spare: true } };
+  await page.route("**/v1/status", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...await response.json(), groups } });
+  });
+  await signIn();
+  await waitForText("#groups .warning", "group b: 2 of 3 nodes");
+  await waitForText("#groups .good", "group d: 3 nodes, spare");
+
+  groups = { ...groups, b: { is_reachable: false, is_spare: true, is_in_maintenance: true }, d: healthy };
+  await waitForText("#groups .warning", "group b: unreachable, spare, in maintenance");
+  await waitForText("#alerts .warning", /Group b is unreachable.*Results continue/);
+  groups = { ...groups, c: { ...healthy, is_silent: true } };
+  await waitForText("#alerts .bad", "Group c is not answering the other groups.");
+  groups = { a: { ...healthy, has_leader: false }, b: healthy, c: healthy };
+  await waitForText("#groups .bad", "group a: without a leader");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 }

@@ -94,6 +94,7 @@ impl BlocklistService {
         {
             tracing::error!("{warning}");
         }
+        gateway.result_health.lock().root_zone_warning = settings.check_root_zone();
         let allowlist = Allowlist::read_file(gateway.clone()).await?;
         let registry = registry.sub_registry_with_prefix("blocklist");
         let service = Self {

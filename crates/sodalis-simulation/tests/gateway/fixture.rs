@@ -95,7 +95,7 @@ pub struct State {
     pub announcements: Vec<(GroupId, Epoch)>,
     /// Each with its arrival, in milliseconds after the close.
     pub abstentions: Vec<(Epoch, u64)>,
-    ledgers: Vec<Ledger>,
+    pub ledgers: Vec<Ledger>,
     gateway: Option<Arc<Gateway>>,
 }
 
@@ -343,7 +343,7 @@ impl Fixture {
             unix_millis: self.world.get_unix_millis().saturating_add_signed(clock_offset_millis),
             error_millis: [0; 2],
             roster: self.create_roster(group),
-            leader: None,
+            leader: list_node_names(group).into_iter().next(),
             head,
             configuration_version: 1,
             liveness: Default::default(),

@@ -4,6 +4,7 @@ use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_detect::MemberSettings;
 use sodalis_host::Host;
 use sodalis_protocol::SigningKey;
+use sodalis_protocol::ledger::Outcome;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_simulation::world::run_simulation;
 use tokio::sync::watch;
@@ -111,5 +112,36 @@ fn missing_signing_key_is_critical() {
         let fixture = Fixture::start_with_keys(&world, keys, |_| {});
         let intake = start_monitor(&fixture, false).await;
         assert_eq!(list_problems(&fixture, &intake), [("signing_key_missing", true)]);
+    });
+}
+
+#[test]
+fn failing_epochs_and_a_stall_are_critical_and_name_the_missing_group() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        let (gateway, ledgers) = (fixture.get_gateway(), fixture.state.lock().ledgers.clone());
+        for (epoch, is_critical) in [(FIRST_EPOCH, None), (FIRST_EPOCH + 1, Some(false)), (FIRST_EPOCH + 2, Some(true))] {
+            fixture.sleep_until(epoch, 2000).await;
+            let entry = fixture.keys.create_entry(ledgers[0].get_head(), Outcome::Failed);
+            for ledger in &ledgers {
+                ledger.append_entries(vec![entry.clone()]).await.unwrap();
+            }
+            fixture.sleep_until(epoch, 3000).await;
+            let expected = is_critical.map(|is_critical| ("epochs_failing", is_critical));
+            assert_eq!(list_problems(&fixture, &intake), expected.as_slice());
+        }
+        let is_in_group = |name: &str| name.starts_with('c');
+        let machines = world.list_machines().into_iter();
+        machines.filter(|it| is_in_group(it.identity.name.as_str())).for_each(|it| it.cut_power());
+        fixture.sleep_until(FIRST_EPOCH + 7, 0).await;
+        let expected = format!(
+            "the result of epoch {} is overdue; group c is unreachable\n\
+             every epoch has failed since epoch {} (timeout); group c is unreachable",
+            FIRST_EPOCH + 3,
+            FIRST_EPOCH + 1
+        );
+        assert_eq!(gateway.check_health(&intake), Err(expected));
+        assert!(list_problems(&fixture, &intake).contains(&("group_missing", false)));
     });
 }

@@ -64,6 +64,7 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
             warning.inspect(|warning| eprintln!("warning: {warning}"));
         }
         config.blocklist.read_root_zone()?;
+        config.blocklist.check_root_zone().inspect(|warning| eprintln!("warning: {warning}"));
         ("gateway", connection)
     };
     let (history, _) = get_history(&connection);
@@ -143,10 +144,16 @@ fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     for path in config.blocklist.outputs.iter().map(|output| &output.path) {
         let name = path.display();
         ensure!(!path.is_dir(), "the blocklist output {name} is a directory");
-        ensure!(
-            absolute(path)?.parent().is_some_and(Path::is_dir),
-            "the directory of the blocklist output {name} does not exist"
-        );
+        let absolute_path = absolute(path)?;
+        let directory = (absolute_path.parent().filter(|parent| parent.is_dir()))
+            .with_context(|| format!("the directory of the blocklist output {name} does not exist"))?;
+        #[cfg(target_os = "linux")]
+        if nix::sys::statfs::statfs(directory)?.filesystem_type() != nix::sys::statfs::TMPFS_MAGIC {
+            eprintln!(
+                "warning: the blocklist output {name} is on a disk, and its entries stay in force \
+                 while that disk hangs; move it to /run/sodalis-gateway"
+            );
+        }
     }
     Ok(())
 }

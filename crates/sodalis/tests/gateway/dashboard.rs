@@ -96,3 +96,45 @@ fn failures_are_named_at_the_top_and_the_page_recovers() {
         },
     );
 }
+
+#[test]
+fn focused_button_stays_with_its_host_when_the_rows_move() {
+    run_scenario("keepFocusOnHost", "", |gateway| {
+        gateway.publish_sources(vec![create_scanner("11.0.5.1")]);
+    });
+}
+
+#[test]
+fn replacing_or_very_wide_exemption_needs_consent() {
+    run_scenario("confirmRiskyExemptions", "", |gateway| {
+        for prefix in ["11.0.0.1", "2a00:1::/64"] {
+            gateway.run_command(&format!("allowlist add {prefix} --reason contract")).unwrap();
+        }
+    });
+}
+
+#[test]
+fn page_beyond_the_end_of_a_list_becomes_its_last_page() {
+    run_scenario("emptyLastPage", "", |gateway| {
+        let hosts = (0..30).map(|index| format!("12.0.{index}.1"));
+        gateway.publish_sources(hosts.map(|host| create_scanner(&host)).collect());
+        for index in 1..=13 {
+            gateway.run_command(&format!("allowlist add 11.0.0.{index} --reason test")).unwrap();
+        }
+    });
+}
+
+#[test]
+fn table_with_selected_text_keeps_its_own_caption() {
+    run_scenario("selectTableText", "", publish_three_epochs);
+}
+
+#[test]
+fn lookup_without_a_gateway_does_not_show_the_previous_answer() {
+    run_scenario("lookUpWithoutGateway", "", publish_three_epochs);
+}
+
+#[test]
+fn lost_node_and_one_missing_group_of_four_are_warnings() {
+    run_scenario("showGroups", "", publish_three_epochs);
+}

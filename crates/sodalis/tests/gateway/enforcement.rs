@@ -74,6 +74,16 @@ impl Link {
 
 #[test]
 fn nftables_drops_a_listed_host_only_when_enforced() {
+    check_nftables_enforcement("", ["2a00:1::/64 timeout", "11.0.2.0/24"]);
+}
+
+#[test]
+fn nftables_differences_drop_a_listed_host_only_when_enforced() {
+    check_nftables_enforcement("max_script_entries = 0", ["2a00:1:: timeout", "11.0.2.0 timeout"]);
+}
+
+/// `expected_elements` are an IPv6 host and an IPv4 prefix, as `nft` lists them.
+fn check_nftables_enforcement(output_settings: &str, expected_elements: [&str; 2]) {
     let Some(link) =
         find_program("nft").and(find_program("nsenter")).and_then(|_| Link::create_namespaces())
     else {
@@ -86,7 +96,8 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
         [[blocklist.outputs]]
         format = 'nftables'
         path = {script:?}
-        command = ['nsenter', '--net={namespace}', 'nft', '-f', {script:?}]"
+        command = ['nsenter', '--net={namespace}', 'nft', '-f', {script:?}]
+        {output_settings}"
     );
     let gateway = TestGateway::start_in(directory, &settings);
     publish_attackers(&gateway);
@@ -107,7 +118,7 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     );
 
     let gateway = gateway.restart_gateway(&format!("blocklist.enforce = true\n{settings}"));
-    link.wait_for_ruleset(|rules| rules.contains("drop") && rules.contains("2a00:1::/64 timeout"));
+    link.wait_for_ruleset(|rules| rules.contains("drop") && rules.contains(expected_elements[0]));
     assert_eq!(link.count_delivered(SCANNER, 4000), 0);
     assert_eq!(link.count_delivered(REFLECTOR, 4000), 20);
     assert!((1..20).contains(&link.count_delivered(REFLECTOR, 123)));
@@ -119,7 +130,13 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     // The new intervals overlap the flushed ones.
     let gateway =
         gateway.restart_gateway(&format!("blocklist.include_prefixes = true\n{settings}"));
-    link.wait_for_ruleset(|rules| rules.contains("11.0.2.0/24") && !rules.contains("drop"));
+    link.wait_for_ruleset(|rules| rules.contains(expected_elements[1]) && !rules.contains("drop"));
+    assert_eq!(link.count_delivered(REFLECTOR, 123), 20);
+    let gateway = gateway.restart_gateway(&format!(
+        "blocklist.enforce = true\nblocklist.include_prefixes = true\n{settings}"
+    ));
+    link.wait_for_ruleset(|rules| rules.contains("drop"));
+    assert!((1..20).contains(&link.count_delivered(REFLECTOR, 123)));
     gateway.run_command("allowlist add 11.0.0.0/16 --reason customer").unwrap();
     link.wait_for_ruleset(|rules| !rules.contains("11.0."));
 }

@@ -21,6 +21,7 @@ mod limits;
 mod measurements;
 mod missed_changes;
 mod namespace;
+mod nftables;
 mod outputs;
 #[path = "../common/requirements.rs"]
 mod requirements;

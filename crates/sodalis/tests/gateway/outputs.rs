@@ -295,3 +295,20 @@ fn list_is_stale_while_an_absence_removes_the_band_of_its_min_members() {
         assert_eq!(fetch_staleness(), [false, false]);
     }
 }
+
+#[test]
+fn enforcement_without_a_root_zone_is_a_reported_problem() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let zone_path = directory.path().join("root.zone");
+    std::fs::write(&zone_path, "a.nic.example. A 11.0.0.53").unwrap();
+    let output = "{ format = 'text', path = 'list', policy.enforce = true }";
+    for (settings, is_reported) in [
+        (String::new(), false),
+        ("blocklist.enforce = true".to_owned(), true),
+        (format!("blocklist.outputs = [{output}]"), true),
+        (format!("blocklist = {{ enforce = true, root_zone_file = {zone_path:?} }}"), false),
+    ] {
+        let status = TestGateway::start_gateway(&settings).fetch_text("/v1/status");
+        assert_eq!(status.contains("root_zone_missing"), is_reported, "settings={settings}");
+    }
+}

@@ -1,0 +1,52 @@
+//! Writes an output's file, and runs the command that loads it.
+
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::process::Command;
+use tokio::time::timeout;
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_ERROR_LENGTH: usize = 500;
+/// A routing daemon or firewall helper runs as another user.
+const FILE_MODE: u32 = 0o644;
+
+/// Overwrites the file in place if it cannot be replaced, as on a full disk.
+pub fn write_or_overwrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    write_file(path, contents).or_else(|error| overwrite_file(path, contents).map_err(|_| error))
+}
+
+pub fn write_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
+    file.write_all(contents)?;
+    file.as_file().set_permissions(PermissionsExt::from_mode(FILE_MODE))?;
+    file.as_file().sync_all()?;
+    Ok(file.persist(path).map(drop)?)
+}
+
+/// Unlike [`write_file`], it is not atomic, and needs no free space for shorter `contents`.
+pub fn overwrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).open(path)?;
+    file.write_all(contents)?;
+    file.set_len(contents.len() as u64)?;
+    file.sync_all()
+}
+
+pub async fn run_command(command: &[String]) -> anyhow::Result<()> {
+    let Some((program, arguments)) = command.split_first() else { return Ok(()) };
+    let mut command = Command::new(program);
+    command.args(arguments).stdin(Stdio::null()).kill_on_drop(true);
+    let output = timeout(COMMAND_TIMEOUT, command.output())
+        .await
+        .with_context(|| format!("{program} did not finish within {COMMAND_TIMEOUT:?}"))?
+        .with_context(|| format!("cannot run {program}"))?;
+    let message = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    let message: String = message.trim().chars().take(MAX_ERROR_LENGTH).collect();
+    ensure!(output.status.success(), "{program} ended with {}: {message}", output.status);
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! Keeps the kernel's nftables table equal to the list. The output's command is the only access to
+//! it, and other programs may flush it at any time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use sodalis_blocklist::{Blocklist, NftablesDifferences};
+use tokio::time::Instant;
+
+use super::complete_file::CompleteFile;
+use super::files::{run_command, write_or_overwrite_file};
+
+/// The default of `blocklist.max_entries`, so that by default any command gets a complete script.
+const DEFAULT_MAX_SCRIPT_ENTRIES: usize = 50_000;
+/// `nft` needs up to 0.3 s and 80 MB for such a batch.
+const MAX_BATCH_ELEMENTS: usize = 25_000;
+/// In a user namespace, `nft` cannot enlarge its netlink buffer beyond the default of 208 KiB.
+const MAX_UNPRIVILEGED_BATCH_ELEMENTS: usize = 1500;
+/// A reflector is an element of one set for each of its vectors, so far fewer entries may fill it.
+const MAX_UNPRIVILEGED_SCRIPT_ENTRIES: usize = 50;
+/// How glibc and musl describe `EMSGSIZE`, with which `nft` then fails.
+const BUFFER_ERRORS: [&str; 2] = ["Message too long", "Message too large"];
+/// An unchanged complete script is loaded again after this time, in case the table was flushed.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(12);
+/// Differences are loaded at least this often. They renew timeouts, and fail if the table was flushed.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+/// The timeouts are loaded again once the clock has moved by more.
+const MAX_TIMEOUT_ERROR_MILLIS: u64 = 1000;
+
+pub struct NftablesLoader<'a> {
+    file: CompleteFile<'a>,
+    /// When the command last loaded a complete script.
+    load_time: Instant,
+    /// `None` unless the last update loaded differences.
+    differences: Option<NftablesDifferences>,
+    /// The sequences of differences that were started since the last complete script.
+    sequence_count: usize,
+    has_small_buffer: bool,
+    /// The clock's origin, on which the loaded timeouts depend.
+    origin_millis: u64,
+}
+
+impl<'a> NftablesLoader<'a> {
+    pub fn new(file: CompleteFile<'a>) -> Self {
+        Self {
+            file,
+            load_time: Instant::now(),
+            differences: None,
+            sequence_count: 0,
+            has_small_buffer: false,
+            origin_millis: 0,
+        }
+    }
+
+    pub async fn load_list(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+        let origin_millis = self.file.service.gateway.clock.get_origin_millis();
+        if origin_millis.abs_diff(self.origin_millis) > MAX_TIMEOUT_ERROR_MILLIS {
+            (self.origin_millis, self.differences) = (origin_millis, None);
+            self.file.request_reload();
+        }
+        match self.load_script_or_differences(blocklist).await {
+            Err(error) if !self.has_small_buffer && is_buffer_error(&error) => {
+                tracing::info!("nft cannot enlarge its buffer, so it gets the list in small batches");
+                self.has_small_buffer = true;
+                self.load_script_or_differences(blocklist).await
+            }
+            result => result,
+        }
+    }
+
+    /// Returns after how long [`Self::load_list`] is needed although the list is unchanged.
+    pub fn get_check_delay(&self) -> Duration {
+        match self.differences {
+            Some(_) => RENEWAL_INTERVAL,
+            None => RELOAD_INTERVAL.saturating_sub(self.load_time.elapsed()),
+        }
+    }
+
+    async fn load_script_or_differences(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+        let entry_count = blocklist.entries.len();
+        if entry_count > self.file.output.max_script_entries.unwrap_or(DEFAULT_MAX_SCRIPT_ENTRIES)
+            || (self.has_small_buffer && entry_count > MAX_UNPRIVILEGED_SCRIPT_ENTRIES)
+        {
+            let result = self.load_differences(blocklist).await;
+            return result.and(self.write_script(NftablesDifferences::IDLE_SCRIPT.into()).await);
+        }
+        if self.sequence_count > 0 || self.load_time.elapsed() >= RELOAD_INTERVAL {
+            self.file.request_reload();
+        }
+        self.differences = None;
+        let suffix = (self.sequence_count > 0).then(NftablesDifferences::render_removal);
+        if self.file.load_list(blocklist, &suffix.unwrap_or_default()).await? {
+            (self.load_time, self.sequence_count) = (Instant::now(), 0);
+        }
+        Ok(())
+    }
+
+    async fn load_differences(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+        if let Some(differences) = self.differences.take() {
+            match self.continue_sequence(differences, blocklist).await {
+                Err(error) if !is_buffer_error(&error) => {
+                    tracing::warn!("nftables refused a difference; loading the whole list: {error:#}")
+                }
+                result => return result,
+            }
+        }
+        // The first attempt fails at once if the kernel's rules use its generation of sets.
+        match self.start_sequence(blocklist).await {
+            Err(error) if !is_buffer_error(&error) => self.start_sequence(blocklist).await,
+            result => result,
+        }
+    }
+
+    async fn start_sequence(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+        let token = self.file.service.gateway.host.generate_public_random() as u32;
+        let differences = NftablesDifferences::new(self.sequence_count, token);
+        self.sequence_count += 1;
+        self.continue_sequence(differences, blocklist).await
+    }
+
+    async fn continue_sequence(
+        &mut self,
+        mut differences: NftablesDifferences,
+        blocklist: &Arc<Blocklist>,
+    ) -> anyhow::Result<()> {
+        let (service, blocklist) = (self.file.service, blocklist.clone());
+        let now = service.gateway.get_time();
+        let start_update = move || {
+            differences.start_update(&blocklist, now);
+            differences
+        };
+        let mut differences = service.gateway.host.run_blocking(start_update).await;
+        let batch_size =
+            if self.has_small_buffer { MAX_UNPRIVILEGED_BATCH_ELEMENTS } else { MAX_BATCH_ELEMENTS };
+        while let Some(script) =
+            differences.render_next_script(batch_size, service.get_format_context())
+        {
+            self.write_script(script).await?;
+            run_command(&self.file.output.command).await?;
+        }
+        self.differences = Some(differences);
+        Ok(())
+    }
+
+    async fn write_script(&self, script: Vec<u8>) -> anyhow::Result<()> {
+        let path = self.file.output.path.clone();
+        let write = move || write_or_overwrite_file(&path, &script);
+        self.file.service.gateway.host.run_blocking(write).await.context("cannot write the file")
+    }
+}
+
+fn is_buffer_error(error: &anyhow::Error) -> bool {
+    BUFFER_ERRORS.iter().any(|text| error.to_string().contains(text))
+}

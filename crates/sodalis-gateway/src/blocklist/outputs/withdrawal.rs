@@ -1,0 +1,45 @@
+//! Empties the outputs while the gateway is not running.
+
+use std::path::Path;
+
+use anyhow::Context;
+use jiff::Timestamp;
+use serde::Deserialize;
+use sodalis_blocklist::{BlocklistSettings, FormatContext, OutputSettings};
+use sodalis_protocol::Name;
+
+use super::create_unknown_list;
+use super::files::{run_command, write_or_overwrite_file};
+
+/// The part of `gateway.toml` that a withdrawal needs. No error in the rest may prevent it.
+#[derive(Deserialize)]
+struct WithdrawalConfig {
+    member: Name,
+    #[serde(default)]
+    blocklist: BlocklistSettings,
+}
+
+/// Empties and reloads the outputs in the file `config_path` whose entries cannot expire while the
+/// gateway is not running. An output that fails does not stop the others.
+pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
+    let mut config: WithdrawalConfig = sodalis_host::read_toml_file(config_path)?;
+    let paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
+    sodalis_host::resolve_paths(config_path, paths);
+    let settings = &config.blocklist;
+    let context = FormatContext { member: &config.member, settings, now: Timestamp::now() };
+    let blocklist = create_unknown_list(settings);
+    let withdraw_output = async |output: &OutputSettings| {
+        let blocklist = output.policy.select_entries(&blocklist, &[]);
+        let contents = output.format.render_file(&blocklist, context);
+        write_or_overwrite_file(&output.path, &contents)?;
+        run_command(&output.command).await
+    };
+    let mut result = Ok(());
+    for output in settings.outputs.iter().filter(|output| !output.format.has_expiries()) {
+        let describe_failure =
+            || format!("cannot withdraw the entries in {}", output.path.display());
+        result = result.and(withdraw_output(output).await.with_context(describe_failure));
+    }
+    result
+}
+

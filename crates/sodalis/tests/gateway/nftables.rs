@@ -1,0 +1,157 @@
+//! The nftables output with long lists, in a container, and beside programs that change the ruleset.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::sync::Arc;
+
+use sodalis_sketch::Vector;
+use tempfile::TempDir;
+
+use crate::requirements::{find_program, require_or_skip};
+use crate::support::*;
+
+/// A network namespace that belongs to a user namespace, as in an unprivileged container.
+struct Container {
+    _process: Daemon,
+    /// The shell command that runs `nft` inside.
+    nft: String,
+    directory: Arc<TempDir>,
+}
+
+impl Container {
+    fn start_process() -> Option<Self> {
+        find_program("nft").and(find_program("nsenter")).and(find_program("unshare"))?;
+        let trial = capture_output(Command::new("unshare").args(["-Urn", "true"]));
+        require_or_skip(trial.ok(), "user namespaces")?;
+        let directory = Arc::new(TempDir::new().unwrap());
+        let id_path = directory.path().join("process-id");
+        let script = format!("echo $$ > {id_path:?}; exec sleep 600");
+        let process =
+            Daemon::spawn_command(Command::new("unshare").args(["-Urn", "sh", "-c", &script]));
+        let process_id: u32 = wait_until("the container has started", || {
+            std::fs::read_to_string(&id_path).ok()?.trim().parse().ok()
+        });
+        let nft = format!("nsenter --target {process_id} --user --net --preserve-credentials nft");
+        Some(Self { _process: process, nft, directory })
+    }
+
+    fn run_nft(&self, arguments: &str) -> String {
+        let command_line = format!("{} {arguments}", self.nft);
+        let mut shell = Command::new("sh");
+        capture_output(shell.current_dir(self.directory.path()).args(["-c", &command_line])).unwrap()
+    }
+
+    /// Returns the gateway's settings. Its command runs `after_load` after each successful load.
+    fn format_settings(&self, output_settings: &str, after_load: &str) -> String {
+        let directory = self.directory.path().display();
+        format!(
+            "blocklist.enforce = true
+            [[blocklist.outputs]]
+            format = 'nftables'
+            path = 'rules'
+            command = ['sh', '-c', 'cd {directory} && {} -f rules && {after_load}']
+            {output_settings}",
+            self.nft
+        )
+    }
+
+    /// Waits until the kernel has a rule, and exactly the addresses of the gateway's entries.
+    #[track_caller]
+    fn wait_for_list(&self, gateway: &TestGateway) {
+        let get_address = |text: &str| text.split('/').next().unwrap().to_owned();
+        let csv = gateway.fetch_text("/v1/blocklist?format=csv");
+        let expected = BTreeSet::from_iter(csv.lines().skip(1).map(get_address));
+        wait_until("nftables has the gateway's list", || {
+            let ruleset = self.run_nft("list ruleset");
+            let words = Vec::from_iter(ruleset.split_whitespace());
+            let elements = words.windows(2).filter(|pair| pair[1] == "timeout" && pair[0] != "flags");
+            let addresses = BTreeSet::from_iter(elements.map(|pair| get_address(pair[0])));
+            (addresses == expected && ruleset.contains(" drop")).then_some(())
+        });
+    }
+}
+
+#[test]
+fn unchanged_script_is_loaded_again_after_a_firewall_reload() {
+    let Some(container) = Container::start_process() else { return };
+    let settings = container.format_settings("", "true");
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(1));
+    container.wait_for_list(&gateway);
+    container.run_nft("flush ruleset");
+    container.wait_for_list(&gateway);
+}
+
+#[test]
+fn list_beyond_the_netlink_buffer_of_a_container_follows_additions_exemptions_and_expiries() {
+    let Some(container) = Container::start_process() else { return };
+    let settings = container.format_settings("", "true");
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    let create_reflector =
+        |index| create_flooder(&format!("2a00:1:{index:x}::1"), &[Vector::Dns, Vector::Fragment]);
+    let first_epoch = gateway.publish_sources((0..3000).map(create_reflector).collect());
+    container.wait_for_list(&gateway);
+    gateway.append_failed_epochs(20);
+    let second_epoch = gateway.publish_sources(create_scanners(9000));
+    gateway.run_command("allowlist add 2a00:1::/37 --reason customer").unwrap();
+    container.wait_for_list(&gateway);
+    gateway.append_failed_epochs(20);
+    gateway.publish_sources(vec![create_scanner("12.0.0.1")]);
+
+    for (epoch, expected_count) in [(first_epoch, 9001), (second_epoch, 1)] {
+        gateway.set_time(epoch, 600);
+        wait_until("the epoch's entries have expired", || {
+            let status = gateway.fetch_json("/v1/status");
+            (status["blocklist"]["entry_count"] == expected_count).then_some(())
+        });
+        container.wait_for_list(&gateway);
+    }
+    assert_contains(&gateway.fetch_text("/metrics"), "blocklist_failed_updates_total 0\n");
+    assert_contains(&gateway.read_file("rules"), "12.0.0.1/32 timeout");
+}
+
+#[test]
+fn differences_are_small_and_any_loss_of_the_loaded_state_is_repaired() {
+    let Some(container) = Container::start_process() else { return };
+    let settings = container.format_settings("max_script_entries = 0", "cat rules >> scripts");
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(100));
+    container.wait_for_list(&gateway);
+    let saved_ruleset = format!("flush ruleset\n{}", container.run_nft("list ruleset"));
+    std::fs::write(gateway.get_path("saved"), saved_ruleset).unwrap();
+    gateway.publish_sources(create_scanners(101));
+    container.wait_for_list(&gateway);
+    assert_eq!(gateway.read_file("scripts").matches("11.0.50.1").count(), 1);
+
+    for arguments in [
+        "flush set inet sodalis blocked_v4_32_a",
+        "flush table inet sodalis",
+        "flush ruleset",
+        "-f saved",
+    ] {
+        container.run_nft(arguments);
+        container.wait_for_list(&gateway);
+    }
+}
+
+#[test]
+fn previous_list_stays_in_force_while_a_restarted_gateway_loads_differences() {
+    let Some(container) = Container::start_process() else { return };
+    let record_ruleset = format!("{} list ruleset >> rulesets", container.nft);
+    let settings = container.format_settings("max_script_entries = 0", &record_ruleset);
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(1));
+    container.wait_for_list(&gateway);
+    let gateway = gateway.restart_gateway(&settings);
+    let rulesets = wait_until("the rules use the other generation of sets", || {
+        Some(gateway.read_file("rulesets")).filter(|text| text.contains("@blocked_v4_32_b"))
+    });
+    let is_blocked = |ruleset: &&str| {
+        ruleset.split("set ").skip(1).any(|set| {
+            let name = set.split(' ').next().unwrap();
+            set.contains("11.0.0.1") && ruleset.contains(&format!("@{name} "))
+        })
+    };
+    let mut later_rulesets = rulesets.split("table inet").skip_while(|it| !is_blocked(it));
+    assert_eq!(later_rulesets.find(|ruleset| !is_blocked(ruleset)), None);
+}
