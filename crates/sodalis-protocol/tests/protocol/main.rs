@@ -1,5 +1,6 @@
 //! Tests of the public interface.
 
+mod agreement;
 mod configuration;
 mod epoch_rules;
 mod group;
@@ -10,3 +11,4 @@ mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;
+mod upgrade;

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
 use serde::Deserialize;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
+use sodalis_history::{SNAPSHOT_FILE, save_snapshot};
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
 use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore};
 use sodalis_net::Peer;
@@ -17,6 +17,7 @@ use ureq::Body;
 use ureq::http::Method;
 
 use crate::administration::connection::{Connection, ConnectionArguments};
+use crate::administration::group_survey::GroupSurvey;
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
 use crate::backup::records::{copy_records, fetch_unsaved_records};
@@ -76,6 +77,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         outcomes.push(("allowlist", backup.save_allowlist()));
         outcomes.push(("receipts", backup.save_receipts()));
         outcomes.push(("events", backup.save_events()));
+        outcomes.push(("snapshot", backup.save_store()));
     }
     outcomes.push(("results", backup.save_results().await));
     let errors = Vec::from_iter(outcomes.into_iter().filter_map(|(part, outcome)| {
@@ -144,6 +146,21 @@ impl Backup {
             }
             Err(error) if self.is_gateway_absent(&error) => {
                 println!("no events are copied: {error:#}");
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn save_store(&self) -> anyhow::Result<()> {
+        let config = GatewayConfig::read_file(&self.config_path)?;
+        match send_request(&config, Method::POST, "/v1/snapshot", None::<&()>) {
+            Ok(snapshot) => {
+                save_snapshot(snapshot.into_reader(), &*self.host.get_disk())?;
+                println!("{} has the database in {SNAPSHOT_FILE}", self.output_directory.display());
+            }
+            Err(error) if self.is_gateway_absent(&error) => {
+                println!("the database is not copied: {error:#}");
             }
             Err(error) => return Err(error),
         }
@@ -222,14 +239,13 @@ impl Backup {
     /// Returns the end of the groups' ledger.
     async fn download_results(&self, ledger: &Ledger) -> anyhow::Result<Epoch> {
         let connection = &self.connection;
-        let groups = connection.consortium.get_groups();
-        let answers = join_all(groups.into_iter().map(|group| connection.query_group(group))).await;
+        let survey = GroupSurvey::query_groups(connection).await;
         let (mut peers, mut heads) = (Vec::new(), Vec::new());
-        for (peer, status) in answers.into_iter().flatten() {
+        for (peer, status) in survey.list_statuses() {
             let addresses = status.roster.list_live_nodes().map(|node| node.address.clone());
             let others = addresses.filter(|address| *address != peer.address);
             peers.extend(others.map(|address| Peer { address, ..peer.clone() }));
-            peers.push(peer);
+            peers.push(peer.clone());
             heads.push(status.head.next_epoch);
         }
         heads.sort();
