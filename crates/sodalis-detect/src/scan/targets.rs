@@ -41,8 +41,12 @@ impl Target {
         Self(bits & ((1 << Self::BITS) - 1))
     }
 
+    pub fn get_port(self) -> u16 {
+        self.0 as u16
+    }
+
     #[inline]
-    fn get_protocol(self) -> u8 {
+    pub fn get_protocol(self) -> u8 {
         CODED_PROTOCOLS[(self.0 >> 16) as usize % CODED_PROTOCOLS.len()]
     }
 }
