@@ -114,7 +114,8 @@ function describeConsequences(text, allowlist) {
   const replaced = allowlist.find((entry) => JSON.stringify(parsePrefix(entry.prefix)) === JSON.stringify(prefix));
   if (replaced) {
     const duration = replaced.expires ? `until ${formatDateTime(replaced.expires)}` : "permanently";
-    sentences.push(`${replaced.prefix} is already exempt ${duration} (${replaced.reason}). This replaces that entry and its reason.`);
+    sentences.push(`${replaced.prefix} is already exempt ${duration} (${replaced.reason}).`);
+    sentences.push("This replaces that entry and its reason.");
   }
   return sentences.join(" ");
 }

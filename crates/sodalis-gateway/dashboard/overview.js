@@ -2,7 +2,7 @@
 
 import { computeAgeSeconds, isNextResultOverdue } from "./alerts.js";
 import { createBarChart, createSparkline } from "./charts.js";
-import { createElement, createNote, createTable, createTag, setContent } from "./dom.js";
+import { createElement, createNote, createTable, setContent } from "./dom.js";
 import { formatCount, formatPercentage, formatSeconds, formatTime } from "./format.js";
 import { createGroupTags } from "./groups.js";
 import { describeEnforcement, isUnknown } from "./private-view.js";

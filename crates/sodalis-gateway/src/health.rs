@@ -73,8 +73,8 @@ impl Gateway {
     pub async fn monitor_health(&self, intake: &Intake) -> Infallible {
         let mut previous = self.run_checks(intake);
         if let Some(warning) = &self.result_health.lock().root_zone_warning {
- tracing::warn!(kind = "root_zone_missing", "{warning}");
-}
+            tracing::warn!(kind = "root_zone_missing", "{warning}");
+        }
         loop {
             if let Some(epoch) = self.ledger.get_head().next_epoch.get_previous()
                 && epoch > self.get_start_epoch()
@@ -161,7 +161,10 @@ impl Gateway {
         {
             None
         } else if has_stopped && now_millis > timing.get_close_millis(epoch) + limit_millis {
-            Some((self.append_missing_groups(format!("the result of epoch {epoch} is overdue")), true))
+            Some((
+                self.append_missing_groups(format!("the result of epoch {epoch} is overdue")),
+                true,
+            ))
         } else if timing.get_start_millis(epoch) > now_millis.saturating_add(limit_millis) {
             Some((format!("the ledger continues at epoch {epoch}, which is in the future"), true))
         } else {
@@ -206,7 +209,8 @@ impl Gateway {
             };
             Some(format!("group {group} {state}"))
         };
-        let texts = Vec::from_iter(self.group_health.lock().iter_by_group().filter_map(describe_group));
+        let texts =
+            Vec::from_iter(self.group_health.lock().iter_by_group().filter_map(describe_group));
         (!texts.is_empty()).then(|| texts.join(", "))
     }
 

@@ -3,7 +3,7 @@
 
 use std::io::{self, Write};
 
-use super::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, write_header};
+use super::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports, write_header};
 use crate::{Blocklist, BlocklistSettings};
 
 /// NO_EXPORT (RFC 1997).
@@ -56,7 +56,10 @@ pub fn write_flowspec_routes(
                 ReflectedTraffic::TcpReset => format!("{protocol} = 6; tcp flags 0x4/0x4;"),
                 ReflectedTraffic::Icmp if version == IpVersion::V4 => format!("{protocol} = 1;"),
                 ReflectedTraffic::Icmp => format!("{protocol} = 58;"),
-                ReflectedTraffic::Udp => format!("{protocol} = 17;"),
+                ReflectedTraffic::Udp => match join_reflection_ports(&blocklist.summary) {
+                    Some(ports) => format!("{protocol} = 17; sport {ports};"),
+                    None => format!("{protocol} = 17;"),
+                },
             };
             for entry in version.list_reflectors(blocklist, vector) {
                 let prefix = entry.prefix;

@@ -17,7 +17,8 @@ use sodalis_protocol::{Digest, Name};
 use sodalis_sketch::Vector;
 
 use crate::{
-    Action, Blocklist, BlocklistEntry, BlocklistSettings, Evidence, MispEvent, OutputPolicy,
+    Action, Blocklist, BlocklistEntry, BlocklistSettings, BlocklistSummary, Evidence, MispEvent,
+    OutputPolicy,
 };
 
 const STALE_COMMENT: &str = "# The newest epoch is not published, so sources may be missing.";
@@ -86,7 +87,7 @@ enum ReflectedTraffic {
     TcpSynAck,
     TcpReset,
     Icmp,
-    /// UDP from any source port.
+    /// UDP from the published reflection ports, or from any port if the results name none.
     Udp,
 }
 
@@ -191,9 +192,8 @@ impl Format {
         context: FormatContext,
     ) -> Digest {
         let mut rules = match self {
-            Self::Nftables | Self::Misp => {
-                &self.render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context })
-            }
+            Self::Nftables | Self::Misp => &self
+                .render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context }),
             _ => contents,
         };
         while rules.starts_with(b"#") {
@@ -201,6 +201,12 @@ impl Format {
         }
         Digest::hash_bytes("sodalis output rules v1", rules)
     }
+}
+
+/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, unless there is none.
+fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
+    let ports = Vec::from_iter(summary.reflection_ports.iter().map(u16::to_string));
+    (!ports.is_empty()).then(|| ports.join(", "))
 }
 
 fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

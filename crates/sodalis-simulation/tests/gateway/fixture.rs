@@ -343,7 +343,7 @@ impl Fixture {
             unix_millis: self.world.get_unix_millis().saturating_add_signed(clock_offset_millis),
             error_millis: [0; 2],
             roster: self.create_roster(group),
-            leader: list_node_names(group).into_iter().next(),
+            leader: list_node_names(group).next(),
             head,
             configuration_version: 1,
             liveness: Default::default(),

@@ -121,7 +121,9 @@ fn failing_epochs_and_a_stall_are_critical_and_name_the_missing_group() {
         let fixture = Fixture::start_servers(&world, |_| {});
         let intake = start_monitor(&fixture, false).await;
         let (gateway, ledgers) = (fixture.get_gateway(), fixture.state.lock().ledgers.clone());
-        for (epoch, is_critical) in [(FIRST_EPOCH, None), (FIRST_EPOCH + 1, Some(false)), (FIRST_EPOCH + 2, Some(true))] {
+        for (epoch, is_critical) in
+            [(FIRST_EPOCH, None), (FIRST_EPOCH + 1, Some(false)), (FIRST_EPOCH + 2, Some(true))]
+        {
             fixture.sleep_until(epoch, 2000).await;
             let entry = fixture.keys.create_entry(ledgers[0].get_head(), Outcome::Failed);
             for ledger in &ledgers {

@@ -145,8 +145,10 @@ fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         let name = path.display();
         ensure!(!path.is_dir(), "the blocklist output {name} is a directory");
         let absolute_path = absolute(path)?;
-        let directory = (absolute_path.parent().filter(|parent| parent.is_dir()))
-            .with_context(|| format!("the directory of the blocklist output {name} does not exist"))?;
+        let directory =
+            (absolute_path.parent().filter(|parent| parent.is_dir())).with_context(|| {
+                format!("the directory of the blocklist output {name} does not exist")
+            })?;
         #[cfg(target_os = "linux")]
         if nix::sys::statfs::statfs(directory)?.filesystem_type() != nix::sys::statfs::TMPFS_MAGIC {
             eprintln!(

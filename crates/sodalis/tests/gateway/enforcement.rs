@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use sodalis_sketch::Vector;
+use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::namespace::Namespace;
@@ -141,24 +141,42 @@ fn check_nftables_enforcement(output_settings: &str, expected_elements: [&str; 2
     link.wait_for_ruleset(|rules| !rules.contains("11.0."));
 }
 
+#[test]
+fn udp_reflector_is_limited_only_on_the_published_source_ports() {
+    let programs = find_program("nft").and(find_program("bird"));
+    let Some(link) = programs.and_then(|_| Link::create_namespaces()) else { return };
+    let gateway = TestGateway::start_gateway(
+        "blocklist = { enforce = true, reflector_bytes_per_second = 2100 }",
+    );
+    gateway.publish_findings(&Findings {
+        sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
+        activity: Activity { reflection_ports: vec![4500, 27_015], ..Activity::default() },
+        ..Findings::default()
+    });
+    let [script, routes] =
+        [("nftables", ""), ("flowspec", "router id 1;")].map(|(format, suffix)| {
+            let text = gateway.fetch_text(&format!("/v1/blocklist?format={format}")) + suffix;
+            std::fs::write(gateway.get_path(format), text).unwrap();
+            gateway.get_path(format).display().to_string()
+        });
+    link.receiver.run_command(&format!("nft -f {script}"));
+    assert_eq!(link.count_delivered(REFLECTOR, 4000), 20);
+    assert!((1..20).contains(&link.count_delivered(REFLECTOR, 27_015)));
+    link.receiver.run_command(&format!("bird -p -c {routes}"));
+    assert_contains(&gateway.read_file("flowspec"), "proto = 17; sport 4500, 27015;");
+}
+
 /// Starts a BIRD process with one BGP session to the other one, over loopback.
 fn start_bird(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Daemon {
     let other = 3 - number;
+    // The channels are those of the manual's example.
+    let manual_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operating/blocklist.md");
+    let manual = std::fs::read_to_string(manual_path).unwrap();
+    let direction =
+        if number == 1 { "import none; export all;" } else { "import all; export none;" };
+    let channels = manual.lines().filter(|line| line.contains("{ table sodalis_"));
     let channels =
-        [("ipv4", "blackhole4"), ("ipv6", "blackhole6"), ("flow4", "flow4"), ("flow6", "flow6")]
-            .map(|(channel, table)| {
-                let next_hop = match channel {
-                    "ipv4" => "next hop address 192.0.2.1;",
-                    "ipv6" => "next hop address 100::1;",
-                    _ => "",
-                };
-                let direction = if number == 1 {
-                    "import none; export all;"
-                } else {
-                    "import all; export none;"
-                };
-                format!("{channel} {{ table sodalis_{table}; {direction} {next_hop} }};")
-            });
+        Vec::from_iter(channels.map(|line| line.replace("import none; export all;", direction)));
     let config = format!(
         "router id 127.0.0.{number};\nprotocol device {{}}\n{prelude}
             protocol bgp {{

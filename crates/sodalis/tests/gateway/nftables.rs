@@ -38,7 +38,8 @@ impl Container {
     fn run_nft(&self, arguments: &str) -> String {
         let command_line = format!("{} {arguments}", self.nft);
         let mut shell = Command::new("sh");
-        capture_output(shell.current_dir(self.directory.path()).args(["-c", &command_line])).unwrap()
+        capture_output(shell.current_dir(self.directory.path()).args(["-c", &command_line]))
+            .unwrap()
     }
 
     /// Returns the gateway's settings. Its command runs `after_load` after each successful load.
@@ -64,7 +65,8 @@ impl Container {
         wait_until("nftables has the gateway's list", || {
             let ruleset = self.run_nft("list ruleset");
             let words = Vec::from_iter(ruleset.split_whitespace());
-            let elements = words.windows(2).filter(|pair| pair[1] == "timeout" && pair[0] != "flags");
+            let elements =
+                words.windows(2).filter(|pair| pair[1] == "timeout" && pair[0] != "flags");
             let addresses = BTreeSet::from_iter(elements.map(|pair| get_address(pair[0])));
             (addresses == expected && ruleset.contains(" drop")).then_some(())
         });

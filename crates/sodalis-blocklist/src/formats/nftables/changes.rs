@@ -71,7 +71,8 @@ impl LoadedSets {
             self.0.iter().map(|(set_id, elements)| (*set_id, Vec::with_capacity(elements.len()))),
         ));
         let all_rules = Vec::from_iter((0..).zip(&*RULES));
-        let blocking_rules = Vec::from_iter(all_rules.iter().copied().filter(|it| it.1.is_blocking()));
+        let blocking_rules =
+            Vec::from_iter(all_rules.iter().copied().filter(|it| it.1.is_blocking()));
         for entry in entries {
             let rules = if entry.action == Action::Block { &blocking_rules } else { &all_rules };
             for (rule_index, _) in rules.iter().filter(|(_, rule)| rule.matches_entry(entry)) {
@@ -156,8 +157,10 @@ mod tests {
         let (mut loaded, mut kernel) = (Vec::new(), BTreeMap::new());
         for second in (0..1300).step_by(5) {
             let (first_host, expires) = (second / 10 * 50, get_time(second / 10 * 10 + 600));
-            let create_element = |host| Element { address: Ipv4Addr::from_bits(host).into(), expires };
-            let mut expected = Vec::from_iter((first_host..first_host + HOST_COUNT).map(create_element));
+            let create_element =
+                |host| Element { address: Ipv4Addr::from_bits(host).into(), expires };
+            let mut expected =
+                Vec::from_iter((first_host..first_host + HOST_COUNT).map(create_element));
             let changes = compare_set(set_id, &loaded, &mut expected, get_time(second));
             let change_count: usize = changes.iter().map(|change| change.elements.len()).sum();
             assert!(second == 0 || change_count < 2500, "second={second}: {change_count} changes");

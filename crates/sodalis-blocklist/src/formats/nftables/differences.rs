@@ -158,8 +158,14 @@ impl NftablesDifferences {
         writeln!(output, "flush chain {TABLE} prerouting")?;
         for set_id in self.sets.list_non_empty() {
             write!(output, "{}", set_id.format_declaration(self.generation))?;
-            let lookup = format!("{}@{}", set_id.format_mask(), set_id.format_name(self.generation));
-            set_id.get_rule().write_rule(output, &lookup, &self.header.summary, context.settings)?;
+            let lookup =
+                format!("{}@{}", set_id.format_mask(), set_id.format_name(self.generation));
+            set_id.get_rule().write_rule(
+                output,
+                &lookup,
+                &self.header.summary,
+                context.settings,
+            )?;
         }
         Ok(())
     }
@@ -175,7 +181,8 @@ impl SetId {
     }
 
     fn format_declaration(self, generation: &str) -> String {
-        let (name, address_type) = (self.format_name(generation), self.get_rule().get_address_type());
+        let (name, address_type) =
+            (self.format_name(generation), self.get_rule().get_address_type());
         format!("add set {TABLE} {name} {{ type {address_type}; flags timeout; }}\n")
     }
 

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use sodalis_sketch::Vector;
 
 use super::TABLE;
-use crate::formats::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic};
+use crate::formats::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports};
 use crate::{Action, BlocklistEntry, BlocklistSettings, BlocklistSummary};
 
 pub struct Rule {
@@ -69,13 +69,13 @@ impl Rule {
         write!(output, "add rule {TABLE} prerouting {header} saddr {set_lookup}")?;
         if let Some((_, traffic)) = self.reflection {
             let (condition, rate) =
-                (self.format_condition(traffic), settings.reflector_bytes_per_second);
+                (self.format_condition(traffic, summary), settings.reflector_bytes_per_second);
             write!(output, " {condition} limit rate over {rate} bytes/second")?;
         }
         writeln!(output, " counter name {name}{}", if summary.enforce { " drop" } else { "" })
     }
 
-    fn format_condition(&self, traffic: ReflectedTraffic) -> String {
+    fn format_condition(&self, traffic: ReflectedTraffic, summary: &BlocklistSummary) -> String {
         match (traffic, self.version) {
             (ReflectedTraffic::UdpSourcePort(port), _) => format!("udp sport {port}"),
             (ReflectedTraffic::Fragments, IpVersion::V4) => "ip frag-off & 0x1fff != 0".into(),
@@ -83,7 +83,10 @@ impl Rule {
             (ReflectedTraffic::TcpSynAck, _) => "tcp flags & (syn | ack) == syn | ack".into(),
             (ReflectedTraffic::TcpReset, _) => "tcp flags & rst == rst".into(),
             (ReflectedTraffic::Icmp, _) => "meta l4proto { icmp, ipv6-icmp }".into(),
-            (ReflectedTraffic::Udp, _) => "meta l4proto udp".into(),
+            (ReflectedTraffic::Udp, _) => match join_reflection_ports(summary) {
+                Some(ports) => format!("udp sport {{ {ports} }}"),
+                None => "meta l4proto udp".into(),
+            },
         }
     }
 }

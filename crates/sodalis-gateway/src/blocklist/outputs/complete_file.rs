@@ -69,7 +69,10 @@ impl<'a> CompleteFile<'a> {
         let written = self.written.as_ref().map(|(entries, _)| entries);
         let mut remaining = blocklist.clone();
         remaining.entries.retain(|entry| {
-            written.is_some_and(|old| old.binary_search_by_key(&entry.prefix, |old| old.0).is_ok_and(|index| old[index].1 == entry.action))
+            written.is_some_and(|old| {
+                old.binary_search_by_key(&entry.prefix, |old| old.0)
+                    .is_ok_and(|index| old[index].1 == entry.action)
+            })
         });
         // The timeouts in an nftables file depend on the time.
         if self.output.format != Format::Nftables
@@ -86,11 +89,15 @@ impl<'a> CompleteFile<'a> {
         suffix: &[u8],
         write: fn(&Path, &[u8]) -> io::Result<()>,
     ) -> anyhow::Result<()> {
-        let (format, path, suffix) = (self.output.format, self.output.path.clone(), suffix.to_vec());
+        let (format, path, suffix) =
+            (self.output.format, self.output.path.clone(), suffix.to_vec());
         let (gateway, settings) = (self.service.gateway.clone(), self.service.settings.clone());
         let render_and_write = move || {
-            let context =
-                FormatContext { member: &gateway.member, settings: &settings, now: gateway.get_time() };
+            let context = FormatContext {
+                member: &gateway.member,
+                settings: &settings,
+                now: gateway.get_time(),
+            };
             let mut contents = format.render_file(&blocklist, context);
             let hash = format.hash_rules(&contents, &blocklist, context);
             contents.extend(suffix);

@@ -91,7 +91,9 @@ impl BlocklistService {
                 loop {
                     match timeout(UPDATE_TIMEOUT, &mut update).await {
                         Ok(result) => break result,
-                        Err(_) => record_result(Err(anyhow!("the update takes over {UPDATE_TIMEOUT:?}"))),
+                        Err(_) => {
+                            record_result(Err(anyhow!("the update takes over {UPDATE_TIMEOUT:?}")))
+                        }
                     }
                 }
             };
@@ -124,4 +126,3 @@ fn create_unknown_list(settings: &BlocklistSettings) -> Blocklist {
     let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
     Blocklist { summary, entries: Vec::new() }
 }
-

@@ -61,7 +61,9 @@ impl<'a> NftablesLoader<'a> {
         }
         match self.load_script_or_differences(blocklist).await {
             Err(error) if !self.has_small_buffer && is_buffer_error(&error) => {
-                tracing::info!("nft cannot enlarge its buffer, so it gets the list in small batches");
+                tracing::info!(
+                    "nft cannot enlarge its buffer, so it gets the list in small batches"
+                );
                 self.has_small_buffer = true;
                 self.load_script_or_differences(blocklist).await
             }
@@ -77,7 +79,10 @@ impl<'a> NftablesLoader<'a> {
         }
     }
 
-    async fn load_script_or_differences(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+    async fn load_script_or_differences(
+        &mut self,
+        blocklist: &Arc<Blocklist>,
+    ) -> anyhow::Result<()> {
         let entry_count = blocklist.entries.len();
         if entry_count > self.file.output.max_script_entries.unwrap_or(DEFAULT_MAX_SCRIPT_ENTRIES)
             || (self.has_small_buffer && entry_count > MAX_UNPRIVILEGED_SCRIPT_ENTRIES)
@@ -100,7 +105,9 @@ impl<'a> NftablesLoader<'a> {
         if let Some(differences) = self.differences.take() {
             match self.continue_sequence(differences, blocklist).await {
                 Err(error) if !is_buffer_error(&error) => {
-                    tracing::warn!("nftables refused a difference; loading the whole list: {error:#}")
+                    tracing::warn!(
+                        "nftables refused a difference; loading the whole list: {error:#}"
+                    )
                 }
                 result => return result,
             }
@@ -131,8 +138,11 @@ impl<'a> NftablesLoader<'a> {
             differences
         };
         let mut differences = service.gateway.host.run_blocking(start_update).await;
-        let batch_size =
-            if self.has_small_buffer { MAX_UNPRIVILEGED_BATCH_ELEMENTS } else { MAX_BATCH_ELEMENTS };
+        let batch_size = if self.has_small_buffer {
+            MAX_UNPRIVILEGED_BATCH_ELEMENTS
+        } else {
+            MAX_BATCH_ELEMENTS
+        };
         while let Some(script) =
             differences.render_next_script(batch_size, service.get_format_context())
         {

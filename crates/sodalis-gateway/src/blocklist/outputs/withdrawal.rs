@@ -42,4 +42,3 @@ pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
     }
     result
 }
-
