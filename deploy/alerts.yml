@@ -6,6 +6,7 @@ groups:
         expr: >
           up == 0 and on (job, instance)
           (up{job=~"sodalis.*"} or last_over_time(sodalis_certificate_expiry_timestamp_seconds[1d]))
+          unless on (job, instance) last_over_time(sodalis_group_is_in_maintenance[12h]) == 1
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} does not answer Prometheus" }
@@ -14,14 +15,14 @@ groups:
         expr: >
           timestamp(sodalis_gateway_last_result_timestamp_seconds)
           - sodalis_gateway_last_result_timestamp_seconds > 60
-          or sodalis_group_result_age_seconds > 60
+          or sodalis_group_result_age_seconds > 60 unless sodalis_group_is_in_maintenance == 1
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "No epoch has become final for a minute; run sodalis status" }
       - alert: SodalisEpochsFailing
         expr: increase(sodalis_gateway_results_total{status="failed"}[5m]) > 3
         labels: { severity: critical }
-        annotations: { summary: "Epochs are failing; a group may have lost its majority" }
+        annotations: { summary: "Epochs are failing; the gateway's /healthz names the missing groups" }
       - alert: SodalisEpochsWithheld
         expr: sodalis_gateway_problem{kind="epochs_withheld"} == 1
         for: 1m
@@ -44,6 +45,24 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "This gateway cannot reach group {{ $labels.group }}" }
+      - alert: SodalisGroupMissing
+        expr: >
+          sodalis_gateway_problem{kind="group_missing"} == 1
+          unless on (job, instance) sodalis_gateway_group_reachable == 0
+          or sodalis_group_is_silent == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "A group takes no part in the epochs; results need three groups" }
+      - alert: SodalisMaintenanceLong
+        expr: sodalis_group_is_in_maintenance == 1
+        for: 12h
+        labels: { severity: warning }
+        annotations: { summary: "This group is still in maintenance; run sodalis group maintenance end" }
+      - alert: SodalisRetentionShortened
+        expr: sodalis_ledger_effective_retention_seconds < sodalis_ledger_configured_retention_seconds
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "max_result_bytes holds only {{ $value | humanizeDuration }} of results" }
       - alert: SodalisReceiptContradicted
         expr: >
           sodalis_gateway_alarms > 0
@@ -117,7 +136,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Version {{ $value }} needs approval, or was refused; see the log" }
       - alert: SodalisMostNodesDown
-        expr: 2 * sodalis_group_live_nodes <= sodalis_group_nodes
+        expr: >
+          2 * sodalis_group_live_nodes <= sodalis_group_nodes
+          unless sodalis_group_is_in_maintenance == 1
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "Half or more of this group's nodes are down" }

@@ -33,3 +33,16 @@ had the same two cores, with default settings. The two changes were measured onl
 |---|---|
 | 16 download loops for 100 s | 6,758 downloads, none refused. All 10 epochs had every source and member, and no sketch was late. The mean time to a sketch was 42 ms, against 34 ms afterwards |
 | 300 stalled streams | 2 MiB more resident memory, after the downloads had added 79 MiB. All were closed within 80 s |
+
+## Revision for 0.4.0
+
+Three of these choices failed under a botnet.
+
+| Fault | Cause | Change |
+|---|---|---|
+| The API and `/healthz` stalled for up to 40 s on saturated cores | `SCHED_IDLE` has the weight 3, against 335 for each compute thread | Niceness 10 (weight 110) with `SCHED_BATCH`, which preempts no thread |
+| 88 of 600 bouncers got no answer | Kept-alive connections held all 512 slots | 2,048 slots, and a new client evicts the longest idle connection |
+| Six slow streams delayed a fast one by 51 s | Each held another decoded result in the shared budget, for which the newest had to wait | Results are serialized once into compressed chunks, with a limit of their own. At that limit the oldest readers are disconnected. |
+
+Switching to `SCHED_IDLE` only around the close was rejected on paper: an unprivileged thread cannot leave that policy again.
+The cost of the higher weight is that busy clients slow the sketch. One busy API thread takes a quarter of a compute thread's core.

@@ -4,5 +4,6 @@
 - **Symptom:** expired routes stayed loaded, while the status showed the last update as a success and no alert fired.
 - **Cause:** only an update that ended recorded its outcome.
 - **Fix:** an update counts as failed for each 30 s that it lasts. It is still awaited, so that writes keep their order.
-- **Open:** the routes stay. The operator's command loads them from that file, which can be neither written nor read, and the gateway has no other way to the router.
-- **Test:** `output_whose_disk_hangs_is_reported_and_stops_no_other`. `routes_expire_while_the_disk_of_their_output_hangs` is expected to fail.
+- **Limit:** the routes stay, because the operator's command loads them from that file. The file is derived data, so since 0.4.0 the
+  unit and the manual keep it in `/run`, and `config check` warns about a path on a disk.
+- **Test:** `output_whose_disk_hangs_is_reported_and_stops_no_other`.

@@ -6,4 +6,5 @@
 - **Attempt:** only excerpts of an archived, undated copy could be read. In its last 5 kB, the list has the servers of four
   operators (Identity Digital, UltraDNS, CentralNic and PCH), and lacks Nominet's for `zappos`, and the others of `zm` and `zw`. Old excerpts are no
   basis for a list of addresses that are never blocked, so it is unchanged. It needs to be generated from a current zone.
-- **Test:** `built_in_list_has_the_name_servers_of_the_root_zone` is expected to fail.
+- **Mitigation:** since 0.4.0, `root_zone_file` is a step of the guide, and enforcing without it is a reported problem.
+- **Test:** `enforcement_without_a_root_zone_is_a_reported_problem`.

@@ -9,7 +9,7 @@ info:
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: /
-security: [{ bearer: [] }, { apiKey: [] }, {}]
+security: [{ bearer: [] }, { apiKey: [] }, { basic: [] }, {}]
 paths:
   /v1/epochs:
     get:
@@ -464,6 +464,7 @@ paths:
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer }
+    basic: { type: http, scheme: basic, description: "The token as the password, for GET and HEAD." }
     apiKey: { type: apiKey, in: header, name: X-Api-Key }
   parameters:
     epoch:
