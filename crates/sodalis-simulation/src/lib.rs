@@ -34,6 +34,8 @@ pub enum Scenario {
     Mixed,
     /// One Raft group by itself, under overlapping faults and membership changes.
     Raft,
+    /// One Raft group by itself, in which any number of nodes lose data.
+    RaftDataLoss,
     /// One node of each group is lost at any moment; every epoch must be complete.
     NodeLoss,
     /// One node of each group has a bad disk or clock, or can only send or only receive; every
@@ -80,6 +82,8 @@ pub enum Scenario {
     GroupLoss,
     /// One of four groups is slow, lossy, or has bad disks or clocks; every epoch must be complete.
     GroupDegradation,
+    /// One of four groups delays or drops chosen calls; every epoch must be complete.
+    GroupWithholding,
     /// One of four groups is down while another loses its leader; every epoch must be complete.
     GroupAndLeaderLoss,
     /// One of four groups withholds, delays or falsifies its messages; every epoch must be complete.
@@ -113,11 +117,12 @@ const MIXED_PERCENTAGES: [(Scenario, usize); 12] = [
 ];
 
 /// With four groups, these 100 seeds follow those of `MIXED_PERCENTAGES`.
-const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 5] = [
+const GROUP_FAULT_PERCENTAGES: [(Scenario, usize); 6] = [
     (Scenario::GroupLoss, 40),
-    (Scenario::FaultyGroup, 15),
+    (Scenario::GroupWithholding, 10),
+    (Scenario::FaultyGroup, 10),
     (Scenario::GroupDegradation, 20),
-    (Scenario::GroupAndLeaderLoss, 20),
+    (Scenario::GroupAndLeaderLoss, 15),
     (Scenario::Maintenance, 5),
 ];
 
@@ -150,6 +155,7 @@ impl Scenario {
         match self.select_scenario(world.get_seed(), world.get_groups()) {
             Self::Mixed => unreachable!("a mix consists of other scenarios"),
             Self::Raft => raft_group::run_raft_scenario(world).await,
+            Self::RaftDataLoss => raft_group::run_raft_data_loss(world).await,
             Self::NodeLoss => scenarios::run_node_faults(world, NODE_LOSSES).await,
             Self::NodeDegradation => scenarios::run_node_faults(world, NODE_DEGRADATIONS).await,
             Self::BadLinks => scenarios::run_node_faults(world, scenarios::BAD_LINKS).await,
@@ -174,6 +180,7 @@ impl Scenario {
                 run_group_faults(world.clone(), &GroupFault::draw_degradations(&world)).await
             }
             Self::GroupAndLeaderLoss => run_group_and_leader_loss(world).await,
+            Self::GroupWithholding => run_group_faults(world, &[GroupFault::Withholding]).await,
             Self::FaultyGroup => run_faulty_group(world).await,
             Self::Maintenance => run_maintenance(world).await,
             Self::Chaos => scenarios::run_chaos(world).await,

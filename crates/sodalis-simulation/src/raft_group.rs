@@ -1,6 +1,7 @@
 //! One Raft group by itself, which replicates a list of numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ struct Observations {
     replicas: Mutex<BTreeMap<Name, Weak<Replica<History>>>>,
     /// The longest history that any replica has shown.
     longest_history: Mutex<Arc<History>>,
+    is_time_confirmed: AtomicBool,
+    may_lose_records: AtomicBool,
 }
 
 impl RaftGroup {
@@ -69,6 +72,11 @@ impl RaftGroup {
             machines: names.into_iter().map(add_machine).collect(),
             observed,
         }
+    }
+
+    /// Lets a majority restart while the other voters are absent. An old disk can then lose records.
+    pub fn confirm_time(&self) {
+        self.observed.is_time_confirmed.store(true, Ordering::Relaxed);
     }
 
     /// Starts every stopped process, and waits until all have caught up.
@@ -150,6 +158,9 @@ impl RaftGroup {
 impl Observations {
     /// Checks that of any two histories ever shown, one is a prefix of the other.
     fn check_history(&self, world: &World, history: Arc<History>) {
+        if self.may_lose_records.load(Ordering::Relaxed) {
+            return;
+        }
         let mut longest = self.longest_history.lock();
         let common_length = longest.0.len().min(history.0.len());
         if longest.0[..common_length] != history.0[..common_length] {
@@ -172,12 +183,6 @@ pub fn create_replica_config(machine: &Machine, voters: BTreeMap<Name, String>) 
     }
 }
 
-/// Returns a clock with which no majority restarts while a voter is absent, so that no committed record
-/// is ever lost.
-pub fn create_unconfirmed_clock() -> ConfirmedClock {
-    Arc::new(|| Box::pin(std::future::ready(None)))
-}
-
 async fn run_replica(
     process: Arc<Process>,
     voters: BTreeMap<Name, String>,
@@ -187,13 +192,18 @@ async fn run_replica(
     let config = create_replica_config(machine, voters);
     let length_at_start = observed.longest_history.lock().0.len();
     let mut router = process.create_router();
+    let (world, observations) = (machine.world.clone(), observed.clone());
+    let clock: ConfirmedClock = Arc::new(move || {
+        let is_confirmed = observations.is_time_confirmed.load(Ordering::Relaxed);
+        Box::pin(std::future::ready(is_confirmed.then(|| world.get_unix_millis())))
+    });
     let replica = Replica::start_raft(
         process.clone(),
         process.create_client(),
         &mut router,
         config,
         History::default(),
-        create_unconfirmed_clock(),
+        clock,
     )
     .expect("the configuration is valid");
     process.serve_requests(router);
@@ -227,5 +237,21 @@ pub async fn run_raft_scenario(world: World) {
         _ = futures::future::join_all((0..4).map(|_| group.propose_continuously())) => {}
         () = group.change_voters_continuously(voter_count), if changes_voters => {}
     }
+    group.check_recovery().await;
+}
+
+/// Any number of machines lose data, and a majority may restart without the other voters. Records may
+/// be lost, but all replicas must agree and commit again afterwards.
+pub async fn run_raft_data_loss(world: World) {
+    let group = RaftGroup::new(&world, world.draw_item(&[3, 3, 5]), world.draw_number(0..=2));
+    group.confirm_time();
+    group.observed.may_lose_records.store(true, Ordering::Relaxed);
+    group.machines.iter().for_each(Machine::start_process);
+    tokio::select! {
+        () = inject_random_faults(&group.machines, usize::MAX, Duration::from_secs(60), &[3, 10, 40]) => {}
+        _ = futures::future::join_all((0..4).map(|_| group.propose_continuously())) => {}
+    }
+    sleep(RECOVERY_TIMEOUT).await;
+    group.observed.may_lose_records.store(false, Ordering::Relaxed);
     group.check_recovery().await;
 }

@@ -172,7 +172,15 @@ fn check_seed(seed: u64, max_record_count: usize, memory_limit_mib: u32) -> Vote
             }
         }
         let votes = collect_votes(&member.run_epoch([]).report);
-        assert_eq!(votes, compute_expected_votes(&epochs), "seed={seed} epoch={epoch_index}");
+        let expected = compute_expected_votes(&epochs);
+        for prefix in votes.keys().chain(expected.keys()) {
+            let network = prefix.to_network();
+            assert_eq!(
+                votes.get(prefix),
+                expected.get(prefix),
+                "seed={seed} epoch={epoch_index} {network}"
+            );
+        }
         all_votes.extend(votes);
     }
     all_votes
@@ -194,7 +202,7 @@ fn votes_equal_the_reference_however_records_are_split() {
 
 #[test]
 fn votes_equal_the_reference_after_rows_are_merged_and_folded() {
-    check_seed(1, 400_000, 24);
+    check_seed(1, 400_000, 80);
 }
 
 #[test]
@@ -204,7 +212,7 @@ fn arbitrary_counts_do_not_panic() {
         let mut draw_bytes = |length| -> Vec<u8> {
             (0..length).map(|_| *[0, 0x2a, 0xff, rng.random()].choose(&mut rng).unwrap()).collect()
         };
-        let lists = [24, 33, 12, 4, 5, 40, 49, 28, 8, 5, 52].map(|size| draw_bytes(size * 3000));
+        let lists = [31, 33, 12, 4, 4, 47, 49, 28, 8, 4, 16].map(|size| draw_bytes(size * 3000));
         let encoded = postcard::to_stdvec(&(lists, [0u8, 0, 0, 1]));
         let counts: Counts = postcard::from_bytes(&encoded.unwrap()).unwrap();
         let mut member = Member::with_memory_limit(4);

@@ -142,9 +142,10 @@ impl Member {
         self.detector.prepare_close(self.epoch + 1);
     }
 
-    pub fn with_memory_limit(memory_limit_mib: u32) -> Self {
+    /// Returns a member that has `family_limit_mib` for each address family.
+    pub fn with_memory_limit(family_limit_mib: u32) -> Self {
         let mut settings = create_settings();
-        settings.detection.memory_limit_mib = memory_limit_mib;
+        settings.detection.memory_limit_mib = 2 * family_limit_mib;
         Self::new(&DetectionSettings::default(), &settings)
     }
 

@@ -3,11 +3,13 @@
 mod capacity;
 mod disk;
 mod file;
+mod logging;
 mod machine;
 mod message_size;
 mod network;
 mod task_spans;
 mod transmission;
+mod withholding;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -32,6 +34,7 @@ pub use disk::{FileSystem, SimulatedDisk};
 pub use machine::{Conditions, Machine, Process};
 pub(crate) use network::FRAME_METHOD;
 pub use network::{Envelope, Exchange, alter_body};
+pub use withholding::Withholding;
 
 /// The true time at the start of every run.
 pub const START_UNIX_MILLIS: u64 = 1_800_000_000_000;
@@ -93,6 +96,7 @@ pub struct RunReport {
 
 /// Runs `scenario` in virtual time.
 pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport {
+    logging::enable_logging();
     let runtime = task_spans::inherit_spans(&mut Builder::new_current_thread())
         .enable_time()
         .start_paused(true)

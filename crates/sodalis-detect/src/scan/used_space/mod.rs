@@ -23,14 +23,14 @@ use std::mem;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use serde::{Deserialize, Serialize};
-use sodalis_flow::protocol::{ICMP, TCP};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_sketch::Vector;
 
 use crate::address::AddressFamily;
 use crate::count::classify::{is_login_port, is_used_space_peer_port};
 use crate::count::connection_records::{FamilyEndpoints, FamilyLogin, Login};
 use crate::count::counter::Unaligned;
-use crate::flood::destinations::DestinationSet;
+use crate::flood::alerts::SpoofedFloods;
 use crate::report::output::Output;
 use crate::scan::host_filter::HostFilter;
 use crate::scan::noise::get_zone;
@@ -152,13 +152,14 @@ pub struct UsedSpace<F: AddressFamily> {
 
 /// Returns whether `row` may be part of one of the `spoofed` floods.
 #[inline]
-pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &DestinationSet) -> bool {
-    let vector = match row.get_protocol() {
-        TCP => Vector::Syn,
-        ICMP => Vector::Icmp,
-        _ => Vector::Udp,
+pub fn is_spoofed_row<F: AddressFamily>(row: &Row<F>, spoofed: &SpoofedFloods) -> bool {
+    let vectors: &[_] = match row.get_protocol() {
+        TCP => &[Vector::Syn, Vector::Tcp],
+        ICMP => &[Vector::Icmp],
+        UDP => &[Vector::Udp],
+        _ => &[Vector::OtherProtocol],
     };
-    spoofed.contains_row(vector, row)
+    vectors.iter().any(|&vector| spoofed.contains_flood(row.get_destination_prefix(), vector))
 }
 
 impl<F: AddressFamily> UsedSpace<F> {
@@ -390,7 +391,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.evicted_rows.add_row(row);
         if self.evicted_rows.count_rows() >= max_row_count {
             for detail in [Detail::Ports, Detail::Spread, Detail::Counts] {
-                self.evicted_rows.fold_rows(detail, 1, |_| true);
+                self.evicted_rows.fold_rows(detail, 1);
                 self.has_lost_detail |= detail != Detail::Ports;
                 if self.evicted_rows.count_rows() <= max_row_count / 2 {
                     return;
@@ -477,7 +478,7 @@ impl<F: AddressFamily> UsedSpace<F> {
     pub fn close_epoch(
         &mut self,
         skipped_epoch_count: u32,
-        spoofed: &DestinationSet,
+        spoofed: &SpoofedFloods,
         key: &NoiseKey,
         rules: &Rules,
         output: &mut Output,
@@ -531,7 +532,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         let min_sweep_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
         self.sweeps.list_scan_rows(min_sweep_count).for_each(|row| table.add_row(row));
         table.sort_rows();
-        let mut voter = Voter::new(None, COUNT_SCALE, 0);
+        let mut voter = Voter::new(COUNT_SCALE, 0);
         table.visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
         output.add_votes(&voter.finish_votes());
         output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail)
@@ -573,16 +574,14 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// Forgets the expired hosts, and the records to the `spoofed` destinations of the closed epoch.
     /// At the memory limit, also forgets the hosts with the fewest attempts. It has an effect once
     /// after each close, and must precede the next epoch's first record.
-    pub fn expire_hosts(&mut self, spoofed: &DestinationSet, key: &NoiseKey, rules: &Rules) {
+    pub fn expire_hosts(&mut self, spoofed: &SpoofedFloods, key: &NoiseKey, rules: &Rules) {
         if !mem::take(&mut self.is_expiry_due) {
             return;
         }
         self.match_early_hosts(|_, _| true);
         self.mark_first_syns_of_clients();
         (self.early_hosts, self.sweeps) = Default::default();
-        let has_spoofed_flood = [Vector::Syn, Vector::Icmp, Vector::Udp]
-            .map(|vector| spoofed.has_vector(vector))
-            .contains(&true);
+        let has_spoofed_flood = !spoofed.get_vectors().is_empty();
         let is_halving = self.clock.is_multiple_of(rules.window_epochs.div_ceil(2));
         let mut attempt_count = 0;
         let client_lifetime = CLIENT_LIFETIME_SECONDS.div_ceil(rules.epoch_seconds);
