@@ -67,7 +67,12 @@ impl Link {
 
     fn wait_for_ruleset(&self, is_expected: impl Fn(&str) -> bool) {
         wait_until("nftables has the expected rules", || {
-            is_expected(&self.receiver.run_command("nft list ruleset")).then_some(())
+            let ruleset = self.receiver.run_command("nft list ruleset");
+            // No rule uses a set that is still being filled.
+            let mut filled_sets = ruleset.split("\tset ").filter(|set| set.contains(" expires "));
+            let is_used =
+                |set: &str| ruleset.contains(&format!("@{} ", set.split(' ').next().unwrap()));
+            (filled_sets.all(is_used) && is_expected(&ruleset)).then_some(())
         });
     }
 }

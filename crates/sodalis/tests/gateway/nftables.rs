@@ -121,8 +121,13 @@ fn differences_are_small_and_any_loss_of_the_loaded_state_is_repaired() {
     container.wait_for_list(&gateway);
     let saved_ruleset = format!("flush ruleset\n{}", container.run_nft("list ruleset"));
     std::fs::write(gateway.get_path("saved"), saved_ruleset).unwrap();
-    gateway.publish_sources(create_scanners(101));
-    container.wait_for_list(&gateway);
+    // Publishing a result would step the test's clock, after which the whole list is loaded.
+    for arguments in
+        ["add 11.0.0.0/20 --reason audit", "remove 11.0.0.0/20", "add 11.0.0.1 --reason audit"]
+    {
+        gateway.run_command(&format!("allowlist {arguments}")).unwrap();
+        container.wait_for_list(&gateway);
+    }
     assert_eq!(gateway.read_file("scripts").matches("11.0.50.1").count(), 1);
 
     for arguments in [
