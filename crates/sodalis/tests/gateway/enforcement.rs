@@ -9,6 +9,7 @@ use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::namespace::Namespace;
+use crate::nftables::is_load_complete;
 use crate::requirements::find_program;
 use crate::support::*;
 
@@ -68,11 +69,7 @@ impl Link {
     fn wait_for_ruleset(&self, is_expected: impl Fn(&str) -> bool) {
         wait_until("nftables has the expected rules", || {
             let ruleset = self.receiver.run_command("nft list ruleset");
-            // No rule uses a set that is still being filled.
-            let mut filled_sets = ruleset.split("\tset ").filter(|set| set.contains(" expires "));
-            let is_used =
-                |set: &str| ruleset.contains(&format!("@{} ", set.split(' ').next().unwrap()));
-            (filled_sets.all(is_used) && is_expected(&ruleset)).then_some(())
+            (is_load_complete(&ruleset) && is_expected(&ruleset)).then_some(())
         });
     }
 }

@@ -68,9 +68,16 @@ impl Container {
             let elements =
                 words.windows(2).filter(|pair| pair[1] == "timeout" && pair[0] != "flags");
             let addresses = BTreeSet::from_iter(elements.map(|pair| get_address(pair[0])));
-            (addresses == expected && ruleset.contains(" drop")).then_some(())
+            (addresses == expected && ruleset.contains(" drop") && is_load_complete(&ruleset))
+                .then_some(())
         });
     }
+}
+
+/// Returns whether a rule uses each set that has elements. None uses a set that is being filled.
+pub fn is_load_complete(ruleset: &str) -> bool {
+    let mut filled_sets = ruleset.split("\tset ").filter(|set| set.contains(" expires "));
+    filled_sets.all(|set| ruleset.contains(&format!("@{} ", set.split(' ').next().unwrap())))
 }
 
 #[test]
