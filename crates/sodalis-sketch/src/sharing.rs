@@ -70,11 +70,6 @@ impl SplitShard {
         let components = list_held_components(self.blobs.len(), group_index);
         components.map(|component| self.blobs[component].clone()).collect()
     }
-
-    /// Returns whether the group with `group_index` lacks the explicit component.
-    pub fn has_only_seeds(&self, group_index: usize) -> bool {
-        get_missing_component(self.blobs.len(), group_index) == self.descriptor.explicit_component
-    }
 }
 
 impl fmt::Debug for SplitShard {
@@ -146,7 +141,7 @@ pub fn split_sketch(sketch: &Sketch, sharing: Sharing, context: &[u8; 32]) -> Ve
     sketch.shards.iter().map(|shard| split_shard(shard, sharing, context)).collect()
 }
 
-/// Returns shares to send in the slot of a shard that is not ready. Each group's two components are
+/// Returns shares to send in the slot of a shard that is not ready. Each group's components are
 /// pseudorandom and pass every check, like those of a real shard. They must never be in a header.
 pub fn create_filler_shard(
     layout: &Layout,
