@@ -25,7 +25,7 @@ port in used space is still missed.
 | Also only single packets, and no repeated address | The test fails at "NAT pool": 19 are released. Their first three attempts are those of a scanner. |
 | Also not ports 80 and 443, and only one port (chosen) | None is released. |
 
-The first row was our first attempt. It repeated the finding of [the earlier comparison](scan-rules.md) of thresholds.
+The first row was our first attempt. It repeated the finding of [the earlier comparison](scan-targets.md) of thresholds.
 
 A repeated address withdraws the vote, whereas the work ahead of the close assumes that more rows remove no vote. Blocks with such
 a host are therefore left to the close.
