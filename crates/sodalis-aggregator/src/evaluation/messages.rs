@@ -10,19 +10,14 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ACKNOWLEDGEMENT_INTERVAL, CATCH_UP_TIMEOUT};
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Digest, Epoch, GroupId, Name, Party, Triple};
+use sodalis_protocol::{Digest, GroupId, Name, Party, Triple};
 use tokio::time::timeout;
 
 use super::Evaluation;
 use super::rendezvous::Nonce;
 use super::session::Session;
+pub use crate::result::ShardId;
 use crate::waiting::wait_for_value;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ShardId {
-    pub epoch: Epoch,
-    pub shard: usize,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SessionId {

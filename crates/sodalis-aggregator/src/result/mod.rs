@@ -26,11 +26,16 @@ use sodalis_protocol::{Digest, Epoch};
 use sodalis_sketch::Findings;
 
 use crate::context::{NodeContext, create_peer};
-use crate::evaluation::ShardId;
 use crate::stages::StageMetrics;
 use broadcast::receive_body;
 pub use fetch::{BodyFetches, GetVotedBody};
 use storage::store_body;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShardId {
+    pub epoch: Epoch,
+    pub shard: usize,
+}
 
 /// Hands the leader a shard's encoded and compressed findings, which are the only attachment.
 ///
