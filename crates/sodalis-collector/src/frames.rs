@@ -118,6 +118,11 @@ impl FrameSender {
         self.was_period_slow
     }
 
+    /// Returns whether the link has proved too narrow for the current rate, so that no step can clear a backlog.
+    pub fn is_link_full(&self) -> bool {
+        !self.is_probing && self.frame_bytes < self.rate.get_frame_bytes()
+    }
+
     /// Returns the bytes that the link carries in `duration`, even if the frames halve.
     pub fn estimate_capacity(&self, duration: Duration) -> usize {
         duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize * self.frame_bytes / 2

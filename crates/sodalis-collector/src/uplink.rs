@@ -27,13 +27,17 @@ use crate::collector_list::CollectorList;
 use crate::frames::FrameSender;
 use crate::intake::{
     BatchQueue, CollectorState, FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat,
-    PushCounts,
+    PushCounts, get_batch_size,
 };
 use crate::progress::{ListenerWatermarks, Progress};
 use crate::saved_file::SavedFile;
 use crate::{ClockAccuracy, LinkSettings, LocalTime, VersionFollower};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
+/// Counts are subsampled so that they arrive within this time after their close.
+const MAX_DRAIN_DURATION: Duration = Duration::from_millis(200);
+/// Bounds the time for which subsampling one message holds the lock that the listeners need.
+const MAX_SUBSAMPLED_BYTES: usize = 16 << 20;
 /// The time between two reports of health.
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 /// A listener without a backlog confirms a close within this time.
@@ -106,6 +110,51 @@ impl State {
         Duration::from_secs(epoch_seconds).saturating_sub(self.watermark_time.elapsed())
     }
 
+    /// Returns by how much the counts from `epoch` on must shrink, to meet its close and to fit the queue.
+    fn compute_subsampling_divisor(&self, epoch: Epoch, sender: &FrameSender) -> usize {
+        if !sender.is_link_full() {
+            return 1;
+        }
+        let time_to_close =
+            if epoch < self.progress.watermark { Duration::ZERO } else { self.get_time_to_close() };
+        let byte_count = self.queue.count_bytes(epoch);
+        // In the upper half of the queue, the divisor rises to 256.
+        let exponent =
+            byte_count.saturating_sub(MAX_QUEUE_BYTES / 2).div_ceil(MAX_QUEUE_BYTES / 16);
+        byte_count
+            .div_ceil(sender.estimate_capacity(time_to_close + MAX_DRAIN_DURATION))
+            .max(1 << exponent)
+    }
+
+    /// Returns about `max_byte_count` of the batches from `first_epoch` on. It subsamples a flood that the link
+    /// cannot carry, which would otherwise keep the member out of the epoch.
+    fn take_awaited_batches(
+        &mut self,
+        first_epoch: Epoch,
+        max_byte_count: usize,
+        sender: &FrameSender,
+    ) -> Vec<(Epoch, Counts)> {
+        let epochs = first_epoch..=Epoch(u64::MAX);
+        let next_epoch = self.queue.find_first_epoch(first_epoch);
+        let divisor = next_epoch.map_or(1, |epoch| self.compute_subsampling_divisor(epoch, sender));
+        if divisor <= 1 {
+            return self.queue.take_batches(epochs, max_byte_count);
+        }
+        let (mut batches, mut input_bytes, mut output_bytes) = (Vec::new(), 0, 0);
+        while output_bytes < max_byte_count
+            && input_bytes < MAX_SUBSAMPLED_BYTES
+            && let Some((epoch, mut counts)) = self.queue.pop_batch(&epochs)
+        {
+            input_bytes += get_batch_size(&counts);
+            if counts.subsample_floods(divisor, &mut rand::rng()) {
+                self.progress.record_loss(epoch, self.get_backlog_cause(epoch));
+            }
+            output_bytes += get_batch_size(&counts);
+            batches.push((epoch, counts));
+        }
+        batches
+    }
+
     /// Returns about `max_byte_count` of batches, and the progress that holds once they are delivered.
     /// Counts that have missed their close go last, and only if `sender` can deliver them before the
     /// next close, so that a backlog costs no later epoch.
@@ -121,7 +170,7 @@ impl State {
             true => self.get_closed_epoch(),
             false => self.progress.watermark,
         };
-        let mut batches = self.queue.take_batches(first_epoch..=Epoch(u64::MAX), max_byte_count);
+        let mut batches = self.take_awaited_batches(first_epoch, max_byte_count, sender);
         let mut next_epoch = Epoch(0);
         while let Some(epoch) =
             self.queue.find_first_epoch(next_epoch).filter(|it| *it < first_epoch)

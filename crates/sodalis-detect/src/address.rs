@@ -22,7 +22,7 @@ impl Integer for u128 {}
 ///
 /// A *host* is an IPv4 address or an IPv6 /64. A *subnet* is a /28 or /56, and a *source* is a /24
 /// or /48. Each is identified by its leading bits.
-pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
+pub trait AddressFamily: PartialEq + Copy + Default + Send + Sync + 'static {
     type Host: Integer + TryFrom<u64> + Into<u64>;
     type Address: Integer;
 
@@ -56,10 +56,10 @@ pub trait AddressFamily: Copy + Default + Send + Sync + 'static {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Ipv4;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Ipv6;
 
 impl AddressFamily for Ipv4 {

@@ -14,6 +14,7 @@ mod saved_window;
 mod scan;
 mod secret;
 mod settings;
+mod window_changes;
 
 pub use address::{canonicalize_prefix, list_reserved_prefixes};
 pub use count::classify::{get_service, is_omittable};
@@ -24,3 +25,4 @@ pub use report::evidence::{Evidence, FloodedDestination, NoiseFloor, SourceEvide
 pub use saved_window::{EpochLengthMismatch, SavedWindow};
 pub use scan::used_space::MIN_USED_SPACE_TARGETS;
 pub use settings::{DestinationOverride, MemberPolicy, MemberSettings, SettingsError};
+pub use window_changes::WindowChanges;

@@ -13,6 +13,7 @@ mod messages;
 mod queue;
 mod service;
 mod window_file;
+mod window_log;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -44,7 +45,7 @@ pub(crate) use messages::{
     CollectorState, FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts,
     PushFrame,
 };
-pub(crate) use queue::BatchQueue;
+pub(crate) use queue::{BatchQueue, get_batch_size};
 
 use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
@@ -127,7 +128,7 @@ struct Shared {
     last_outage_epoch: Mutex<Option<Epoch>>,
     embedded_watermarks: Mutex<ListenerWatermarks>,
     merger: Arc<tokio::sync::Mutex<Merger>>,
-    window_file_lock: Arc<tokio::sync::Mutex<()>>,
+    window_log: Arc<tokio::sync::Mutex<Option<window_log::LogState>>>,
     collectors: watch::Sender<CollectorTable>,
     collector_file: SavedFile<SavedCollectors>,
     reachability_gauges: Family<[(&'static str, String); 1], Gauge>,
@@ -187,7 +188,7 @@ impl Intake {
             last_outage_epoch: Mutex::default(),
             embedded_watermarks: Mutex::default(),
             merger: Arc::new(merger.into()),
-            window_file_lock: Arc::default(),
+            window_log: Arc::default(),
             collectors: watch::Sender::default(),
             reachability_gauges: Family::default(),
             reports: watch::Sender::default(),

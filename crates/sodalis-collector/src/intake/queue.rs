@@ -9,7 +9,7 @@ use sodalis_protocol::Epoch;
 /// Charged for each batch, so that the bound also holds for many small ones.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
-fn get_batch_size(counts: &Counts) -> usize {
+pub(crate) fn get_batch_size(counts: &Counts) -> usize {
     counts.get_byte_count() + BATCH_OVERHEAD_BYTES
 }
 
@@ -87,7 +87,7 @@ impl BatchQueue {
         (initial_count - self.batches.len()) as u64
     }
 
-    fn pop_batch(&mut self, epochs: &RangeInclusive<Epoch>) -> Option<(Epoch, Counts)> {
+    pub fn pop_batch(&mut self, epochs: &RangeInclusive<Epoch>) -> Option<(Epoch, Counts)> {
         let (&key, _) = self.batches.range((*epochs.start(), 0)..).next()?;
         let epoch = Some(key.0).filter(|epoch| epochs.contains(epoch))?;
         let counts = self.batches.remove(&key)?;

@@ -27,9 +27,21 @@ async fn run_epoch(
     uplink: &Uplink,
     index: u64,
     batch_probe_count: usize,
+    link_change: (usize, &dyn Fn(&Link)),
+) -> (usize, Vec<LossCause>) {
+    run_flooded_epoch(gateway, uplink, index, (batch_probe_count, 0), link_change).await
+}
+
+/// Like [`run_epoch`], with `batch_syn_count` further SYNs to a used address in each batch.
+async fn run_flooded_epoch(
+    gateway: &TestGateway,
+    uplink: &Uplink,
+    index: u64,
+    (batch_probe_count, batch_syn_count): (usize, usize),
     (lead_batch_count, change_link): (usize, &dyn Fn(&Link)),
 ) -> (usize, Vec<LossCause>) {
-    let (epoch, counts) = (FIRST_EPOCH + index, count_probes("11.0.0.7", batch_probe_count));
+    let (epoch, mut counts) = (FIRST_EPOCH + index, count_probes("11.0.0.7", batch_probe_count));
+    counts.merge_counts(count_syns("11.0.2.7", "10.0.1.1", batch_syn_count, 1));
     let sinks: [&dyn CountSink; 2] = [&gateway.intake, uplink];
     sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch));
     gateway.intake.push_counts(epoch, count_probes("11.0.1.7", EMBEDDED_PROBE_COUNT));
@@ -84,7 +96,6 @@ async fn fault_of_a_link_names_the_member_whenever_it_removes_votes() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the close must end within CLOSE_TIMEOUT")]
 async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial() {
     for (rate, delay_millis) in [(41, 0), (41, 250), (60, 100), (100, 20)] {
         let gateway = TestGateway::start_gateway();
@@ -92,17 +103,25 @@ async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial()
         *gateway.link.delay.lock() = Duration::from_millis(delay_millis);
         let (uplink, _task) = gateway.connect_uplink().await;
         let run = async |index, mbit_per_second: u32| {
-            let probe_count = mbit_per_second as usize * PROBES_PER_MBIT;
-            run_epoch(&gateway, &uplink, index, probe_count, (0, &|_| {})).await
+            let syn_count = mbit_per_second as usize * PROBES_PER_MBIT;
+            run_flooded_epoch(&gateway, &uplink, index, (100, syn_count), (0, &|_| {})).await
         };
         for index in 0..3 {
             run(index, 0).await;
         }
         let link = format!("rate={rate} delay_millis={delay_millis}");
         for index in 3..7 {
-            assert_eq!(run(index, 2 * rate).await.1, [QueueFull], "{link} index={index}");
+            assert_eq!(run(index, 2 * rate).await, (0, vec![QueueFull]), "{link} index={index}");
         }
-        assert_eq!(run(7, 1).await, (0, vec![]), "{link}: the backlog cost a later epoch");
+        // Like every overflow, the loss is reported for as long as it affects the scan window.
+        for index in 7..6 + WINDOW_EPOCHS {
+            assert_eq!(run(index, 1).await, (0, vec![QueueFull]), "{link} index={index}");
+        }
+        assert_eq!(
+            run(6 + WINDOW_EPOCHS, 1).await,
+            (0, vec![]),
+            "{link}: the backlog cost a later epoch"
+        );
     }
 }
 

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::support::*;
 
 pub const WINDOW_FILE: &str = "scan-window-v1";
+pub const CHANGES_DIRECTORY: &str = "scan-window-changes";
 pub const SCANNER: &str = "11.0.0.7";
 
 #[tokio::test]
@@ -97,6 +98,65 @@ async fn window_that_lost_a_closed_epoch_is_first_used_in_a_partial_one() {
     let causes = gateway.list_loss_causes(FIRST_EPOCH + 1).await;
     assert_eq!(gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await, 0);
     assert!(causes.contains(&LossCause::GatewayStarted), "{causes:?}");
+}
+
+/// Saves five epochs. The first has 2,000 other scanners, and each has one probe of [`SCANNER`].
+async fn save_five_epochs(gateway: &TestGateway) {
+    for index in 0..2000 {
+        gateway.intake.push_counts(
+            FIRST_EPOCH,
+            count_probes(&format!("{}.{}.0.1", 20 + index / 250, index % 250), 5),
+        );
+    }
+    for index in 0..5 {
+        gateway.intake.push_counts(FIRST_EPOCH + index, count_probes(SCANNER, 1));
+        gateway.close_epoch(FIRST_EPOCH + index).await;
+        gateway.intake.save_window().await;
+    }
+}
+
+#[tokio::test]
+async fn save_writes_only_the_changes_and_a_start_uses_those_before_a_damaged_file() {
+    type Damage = fn(&mut Vec<u8>);
+    let cases: [(usize, Damage, u32); 4] = [
+        (4, |_| {}, 5),
+        (4, |bytes| _ = bytes.pop(), 4),
+        (4, Vec::clear, 4),
+        (2, |bytes| bytes[40] ^= 1, 2),
+    ];
+    for (number, damage, expected) in cases {
+        let mut gateway = TestGateway::start_gateway();
+        save_five_epochs(&gateway).await;
+        let (disk, path) = (gateway.host.get_disk(), format!("{CHANGES_DIRECTORY}/{number:03}"));
+        let [snapshot, mut changes] =
+            [WINDOW_FILE, &path].map(|path| disk.read_file(path).unwrap());
+        assert!(
+            changes.len() < snapshot.len() / 10,
+            "{} of {} bytes",
+            changes.len(),
+            snapshot.len()
+        );
+        damage(&mut changes);
+        disk.write_file(&path, &[&changes]).unwrap();
+        assert_eq!(count_restored_probes(&mut gateway, &snapshot, FIRST_EPOCH + 5).await, expected);
+        gateway.intake.advance_watermark(LISTENER, FIRST_EPOCH + 7);
+        assert!(
+            gateway
+                .list_loss_causes(FIRST_EPOCH + 6)
+                .await
+                .iter()
+                .any(|cause| cause.get_gap().is_some())
+        );
+    }
+}
+
+#[tokio::test]
+async fn changes_do_not_apply_to_another_snapshot() {
+    let [mut gateway, other] = [(); 2].map(|()| TestGateway::start_gateway());
+    save_five_epochs(&gateway).await;
+    other.intake.save_window().await;
+    let snapshot = other.host.get_disk().read_file(WINDOW_FILE).unwrap();
+    assert_eq!(count_restored_probes(&mut gateway, &snapshot, FIRST_EPOCH + 5).await, 0);
 }
 
 /// Restarts `gateway` in `epoch` on the window file `bytes`, and closes that epoch.

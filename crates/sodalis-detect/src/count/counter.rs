@@ -533,7 +533,9 @@ impl<F: AddressFamily> Space<F> {
             counts.connections.add_record(record, (source, destination));
         }
         let mut stride = 1;
-        if is_established && count_packets(record) == 1 {
+        let is_unused = self.unused.contains_value(destination);
+        let is_unused_space_probe = is_unused && is_probe(record);
+        if is_established && count_packets(record) == 1 && !is_unused_space_probe {
             let interval = record.sampling_interval.map_or(1, u32::from);
             stride = (MIN_SEGMENT_SAMPLING_INTERVAL >> interval.ilog2()).max(1);
             // A Weyl sequence, so that no period in the records aligns with the stride.
@@ -544,8 +546,8 @@ impl<F: AddressFamily> Space<F> {
         }
         let flood_class = classify_record(record);
         let mut class = flood_class.map_or(VECTOR_INDEX_MASK, |(vector, _)| vector as u8);
-        if self.unused.contains_value(destination) {
-            class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
+        if is_unused {
+            class |= IS_UNUSED | if is_unused_space_probe { IS_PROBE } else { 0 };
         } else if !is_established && is_used_space_probe(record) {
             class |= IS_PROBE;
         }

@@ -37,7 +37,7 @@ pub struct Coverage {
 pub struct FeedRun {
     pub feed: u64,
     /// Of IPv4 and of IPv6.
-    observation_counts: [u32; 2],
+    pub observation_counts: [u32; 2],
 }
 
 impl FeedRun {

@@ -1,5 +1,6 @@
 //! The rules that find scanners.
 
+mod edit_script;
 pub mod host_filter;
 pub mod noise;
 pub mod partition;

@@ -20,7 +20,7 @@ const FOLDED_TARGETS_SHIFT: u32 = 3;
 pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
 
 /// The traffic from one host to one destination address and port, under one rule.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(bound = "")]
 #[repr(C, packed(4))]
 pub struct Row<F: AddressFamily> {

@@ -52,6 +52,15 @@ fn sweeps_that_cannot_be_backscatter_are_reported() {
 }
 
 #[test]
+fn each_unsampled_ack_probe_of_unused_space_counts() {
+    let create_record = |index| FlowRecord {
+        dst_addr: [198, 18, 128, index].into(),
+        ..create_packet(TCP, (41_000, 80), ACK, 40)
+    };
+    assert!(is_reported(&mut Member::default(), (0..5).map(create_record)));
+}
+
+#[test]
 fn backscatter_to_one_port_is_not_reported() {
     for answer in [
         create_packet(TCP, (443, 80), ACK, 40),

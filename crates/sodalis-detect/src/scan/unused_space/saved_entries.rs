@@ -7,6 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
+use crate::scan::edit_script::EditScript;
+use crate::scan::partition::get_partition;
 use crate::scan::targets::Target;
 use crate::scan::unused_space::window::Entry;
 
@@ -42,13 +44,58 @@ pub struct SavedEntries<F: AddressFamily> {
     last_epoch: Epoch,
 }
 
+/// The difference between two [`SavedEntries`].
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct EntryChanges<F: AddressFamily> {
+    /// The wrapping increase of each retained entry's age.
+    elapsed_epochs: u32,
+    script: EditScript,
+    inserted: SavedEntries<F>,
+}
+
 impl<F: AddressFamily> SavedEntries<F> {
     pub fn new(partitions: Vec<Arc<Vec<Entry<F>>>>, last_epoch: Epoch) -> Self {
         Self { partitions, last_epoch }
     }
 
+    pub fn compute_changes(&self, old: &Self) -> EntryChanges<F> {
+        let get_key = |entry: &Entry<F>| {
+            (get_partition::<F>(entry.get_host()), entry.get_host(), entry.get_age(self.last_epoch))
+        };
+        let (script, inserted) = EditScript::compare_sequences(
+            old.iter_entries(),
+            self.iter_entries(),
+            get_key,
+            Entry::eq,
+        );
+        EntryChanges {
+            elapsed_epochs: self.last_epoch.0.wrapping_sub(old.last_epoch.0) as u32,
+            script,
+            inserted: Self::new(vec![Arc::new(inserted)], self.last_epoch),
+        }
+    }
+
+    pub fn apply_changes(&mut self, changes: &EntryChanges<F>) {
+        let old = self.list_entries().map(|entry| SavedEntry {
+            age: entry.age.wrapping_add(changes.elapsed_epochs),
+            ..entry
+        });
+        let mut entries = Vec::with_capacity(
+            self.iter_entries().count() + changes.inserted.iter_entries().count(),
+        );
+        changes.script.visit_new_items(old, changes.inserted.list_entries(), |saved| {
+            entries.extend(saved.to_entry(Epoch(0)))
+        });
+        *self = Self::new(vec![Arc::new(entries)], Epoch(0));
+    }
+
+    fn iter_entries(&self) -> impl Iterator<Item = Entry<F>> {
+        self.partitions.iter().flat_map(|entries| entries.iter().copied())
+    }
+
     pub fn list_entries(&self) -> impl Iterator<Item = SavedEntry> {
-        self.partitions.iter().flat_map(|entries| entries.iter()).map(|entry| SavedEntry {
+        self.iter_entries().map(|entry| SavedEntry {
             host: entry.get_host(),
             age: entry.get_age(self.last_epoch),
             probe_count: entry.count_probes() as u16,

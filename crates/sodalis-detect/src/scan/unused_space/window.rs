@@ -31,6 +31,12 @@ pub struct Entry<F: AddressFamily> {
     bits: u64,
 }
 
+impl<F: AddressFamily> PartialEq for Entry<F> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.host, self.epoch, self.bits) == (other.host, other.epoch, other.bits)
+    }
+}
+
 impl<F: AddressFamily> Entry<F> {
     /// `probe_count` saturates at 15 bits.
     #[inline]

@@ -23,7 +23,7 @@ pub enum AttemptKind {
 }
 
 /// The values of the clock at the latest records to a target.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[repr(C, packed(2))]
 pub struct RecordTimes {
     pub latest: u32,
@@ -97,7 +97,7 @@ pub struct TrailingWindow {
 }
 
 /// The records of one host to one target, or of one connection to a login service.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Attempt<F: AddressFamily> {
     /// Its counts are those of the latest record's epoch.

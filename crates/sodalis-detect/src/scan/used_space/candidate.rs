@@ -16,7 +16,7 @@ pub const CAPACITY_FACTOR: usize = AMBIGUOUS_FACTOR + 1;
 /// An ordinary client has at least one established record for this many SYNs.
 const MAX_SYNS_PER_ESTABLISHED_RECORD: u32 = 2;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Candidate<F: AddressFamily> {
     /// Oldest first.

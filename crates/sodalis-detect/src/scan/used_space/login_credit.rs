@@ -11,7 +11,7 @@ const BOUNDARY_CREDIT: i32 = 96;
 const MAX_REPETITION_COST: u32 = 32;
 
 /// Positive while the samples are more likely those of short connections.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoginCredit(i32);
 
 impl LoginCredit {

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod candidate;
+mod changes;
 mod connections;
 mod early_hosts;
 mod isolated_syns;
@@ -41,6 +42,7 @@ use crate::secret::{NoiseKey, SecretLimit};
 use crate::settings::{Rules, Structure};
 use attempt::{Attempt, AttemptKind, TrailingWindow};
 use candidate::{AMBIGUOUS_FACTOR, CAPACITY_FACTOR, Candidate, get_min_attempt_count};
+pub use changes::UsedSpaceChanges;
 use connections::{Arrival, AttemptChange, Connections};
 use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;

@@ -10,7 +10,7 @@ const MIN_NEW_TARGET_COUNT: usize = 3;
 
 /// The targets of one host and kind that have the lowest secret hashes, in ascending order. Unlike
 /// the latest targets, they stay the same from one round of a monitor to the next.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct TargetSample(Vec<(u32, RecordTimes)>);
 
 impl TargetSample {
