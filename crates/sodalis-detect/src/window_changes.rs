@@ -1,4 +1,4 @@
-//! The difference between two saved windows. One epoch changes about a sixtieth of a window.
+//! The difference between two saved windows. One epoch changes only a small part of a window.
 
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
@@ -24,7 +24,7 @@ struct FamilyChanges<F: AddressFamily> {
     last_epoch: Option<Epoch>,
     last_noisy_epoch: Option<Epoch>,
     last_evicted_epoch: Option<Epoch>,
-    entries: EntryChanges<F>,
+    entries: EntryChanges,
     used_space: UsedSpaceChanges<F>,
 }
 

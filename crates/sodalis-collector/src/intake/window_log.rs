@@ -1,4 +1,4 @@
-//! The files of the scan window: a snapshot, and one numbered file with the changes of each later save.
+//! The files of the scan window: a snapshot, and one numbered file with the compressed changes of each later save.
 //!
 //! Each file is a hash and a body. The hash of a file of changes also covers the previous file's hash. A
 //! reader stops at the first file that does not continue this chain, such as one that a crash has torn, or one
@@ -18,14 +18,15 @@ pub(super) const SNAPSHOT_PATH: &str = "scan-window-v1";
 const CHANGES_DIRECTORY: &str = "scan-window-changes";
 const HASH_CONTEXT: &str = "sodalis scan window v1";
 const CHAIN_CONTEXT: &str = "sodalis scan window changes v1";
-/// A new snapshot is due when the changes have this many times its size, or [`MAX_CHANGE_COUNT`] files. Both
+/// A new snapshot is due when the changes have this many bytes, or [`MAX_CHANGE_COUNT`] files. Both
 /// bound the time of a start.
-const MAX_CHANGE_SIZE_FACTOR: usize = 2;
+const MAX_CHANGE_BYTES: usize = 128 << 20;
 const MAX_CHANGE_COUNT: usize = 120;
 /// The flood state is saved as often as this many bytes for each save allow.
 const FLOOD_BYTES_PER_SAVE: usize = 128 << 10;
 /// Whatever its size, it is part of one in this many saves.
 const MAX_FLOOD_SAVE_INTERVAL: usize = 30;
+const ZSTD_LEVEL: i32 = 1;
 
 /// A file that is ready to be written.
 pub(super) struct EncodedFile {
@@ -57,7 +58,7 @@ pub(super) fn encode_window(
         previous.filter(|it| it.remaining_bytes > 0 && it.last_number < MAX_CHANGE_COUNT)
     else {
         let body = encode_body(&window);
-        let (hash, remaining_bytes) = (hash_body(None, &body), MAX_CHANGE_SIZE_FACTOR * body.len());
+        let (hash, remaining_bytes) = (hash_body(None, &body), MAX_CHANGE_BYTES);
         let state =
             LogState { window, last_number: 0, last_hash: hash, flood_number: 0, remaining_bytes };
         return (EncodedFile { number: 0, hash, body }, state);
@@ -67,7 +68,8 @@ pub(super) fn encode_window(
         serialized_size(window.get_flood_state()).unwrap_or(0).div_ceil(FLOOD_BYTES_PER_SAVE);
     let includes_floods =
         is_final || number - previous.flood_number >= flood_interval.min(MAX_FLOOD_SAVE_INTERVAL);
-    let body = encode_body(&window.take_changes(&previous.window, includes_floods));
+    let changes = encode_body(&window.take_changes(&previous.window, includes_floods));
+    let body = zstd::bulk::compress(&changes, ZSTD_LEVEL).expect("the level is valid");
     let hash = hash_body(Some(previous.last_hash), &body);
     let state = LogState {
         window,
@@ -129,7 +131,7 @@ pub(super) fn decode_files(files: Vec<Vec<u8>>) -> anyhow::Result<SavedWindow> {
         };
         match &mut window {
             None => window = Some(decode_value(body)?),
-            Some(window) => window.apply_changes(decode_value(body)?),
+            Some(window) => window.apply_changes(decode_value(&zstd::decode_all(body)?)?),
         }
         last_hash = Some(Digest(hash));
     }

@@ -7,9 +7,10 @@ use sodalis_collector::CountSink;
 use sodalis_collector::intake::RemovalError;
 
 use crate::support::*;
-use crate::window_file::{SCANNER, WINDOW_FILE, count_restored_probes};
+use crate::window_file::{CHANGES_DIRECTORY, SCANNER, WINDOW_FILE, count_restored_probes};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+const CHANGES_FILE: &str = "scan-window-changes/001";
 const COLLECTOR_FILE: &str = "collectors-v1.json";
 const COLLECTOR_COPY_FILE: &str = "gateway-collectors-v1.json";
 
@@ -21,6 +22,11 @@ async fn intake_restores_the_fixture_of_every_release() {
     for release in releases {
         let read_fixture = |name| fs::read(release.join("intake").join(name)).unwrap();
         let (mut gateway, window) = (TestGateway::start_gateway(), read_fixture(WINDOW_FILE));
+        if release.join("intake").join(CHANGES_DIRECTORY).exists() {
+            let disk = gateway.host.get_disk();
+            disk.create_directory(CHANGES_DIRECTORY).unwrap();
+            disk.write_file(CHANGES_FILE, &[&read_fixture(CHANGES_FILE)]).unwrap();
+        }
         let probe_count = count_restored_probes(&mut gateway, &window, FIRST_EPOCH + 1).await;
         assert_eq!(probe_count, 3, "{release:?}");
 
@@ -52,6 +58,7 @@ async fn write_fixture() {
         return;
     }
     let gateway = TestGateway::start_gateway();
+    gateway.intake.save_window().await;
     gateway.intake.push_counts(FIRST_EPOCH, count_probes(SCANNER, 3));
     gateway.close_epoch(FIRST_EPOCH).await;
     gateway.intake.save_window().await;
@@ -60,8 +67,8 @@ async fn write_fixture() {
     let disk = gateway.host.get_disk();
     wait_until("the copy is saved", || disk.read_file(COLLECTOR_COPY_FILE).is_ok()).await;
     gateway.intake.save_collectors().await.unwrap();
-    fs::create_dir_all(&directory).unwrap();
-    for name in [WINDOW_FILE, COLLECTOR_FILE, COLLECTOR_COPY_FILE] {
+    fs::create_dir_all(directory.join(CHANGES_DIRECTORY)).unwrap();
+    for name in [WINDOW_FILE, CHANGES_FILE, COLLECTOR_FILE, COLLECTOR_COPY_FILE] {
         fs::write(directory.join(name), disk.read_file(name).unwrap()).unwrap();
     }
 }

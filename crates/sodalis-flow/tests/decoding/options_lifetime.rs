@@ -188,13 +188,9 @@ fn periodic_interval_expires_if_it_is_not_announced_after_a_restart() {
 
 /// The export until then is the same as that of a flood, so no decoder can tell them apart.
 #[test]
-#[should_panic(expected = "the old interval applies")]
-fn exporter_that_silently_stops_sampling_is_unsampled_before_its_next_refresh() {
-    assert_eq!(
-        list_numbered_intervals(SCOPES[0], 120, u32::MAX)[140],
-        None,
-        "the old interval applies"
-    );
+fn exporter_that_silently_stops_sampling_keeps_its_interval_until_its_next_refresh() {
+    let intervals = list_numbered_intervals(SCOPES[0], 120, u32::MAX);
+    assert!(intervals[140].is_some() && intervals[140] == intervals[100]);
 }
 
 #[test]

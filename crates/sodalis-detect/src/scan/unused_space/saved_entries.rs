@@ -46,12 +46,50 @@ pub struct SavedEntries<F: AddressFamily> {
 
 /// The difference between two [`SavedEntries`].
 #[derive(Serialize, Deserialize)]
-#[serde(bound = "")]
-pub struct EntryChanges<F: AddressFamily> {
+pub struct EntryChanges {
     /// The wrapping increase of each retained entry's age.
     elapsed_epochs: u32,
     script: EditScript,
-    inserted: SavedEntries<F>,
+    inserted: EntryColumns,
+}
+
+/// A list of [`SavedEntry`] with one vector for each field, which compresses far better than whole entries.
+#[derive(Default, Serialize, Deserialize)]
+struct EntryColumns {
+    /// Each host, less the previous one.
+    host_differences: Vec<i64>,
+    ages: Vec<u32>,
+    probe_counts: Vec<u16>,
+    targets: Vec<u64>,
+    provisional_flags: Vec<bool>,
+}
+
+impl EntryColumns {
+    fn from_entries(entries: impl Iterator<Item = SavedEntry>) -> Self {
+        let (mut columns, mut previous_host) = (Self::default(), 0);
+        for entry in entries {
+            columns.host_differences.push(entry.host.wrapping_sub(previous_host).cast_signed());
+            columns.ages.push(entry.age);
+            columns.probe_counts.push(entry.probe_count);
+            columns.targets.push(entry.target);
+            columns.provisional_flags.push(entry.is_provisional);
+            previous_host = entry.host;
+        }
+        columns
+    }
+
+    fn list_entries(&self) -> impl Iterator<Item = SavedEntry> {
+        self.host_differences.iter().enumerate().scan(0_u64, |host, (index, &difference)| {
+            *host = host.wrapping_add_signed(difference);
+            Some(SavedEntry {
+                host: *host,
+                age: *self.ages.get(index)?,
+                probe_count: *self.probe_counts.get(index)?,
+                target: *self.targets.get(index)?,
+                is_provisional: *self.provisional_flags.get(index)?,
+            })
+        })
+    }
 }
 
 impl<F: AddressFamily> SavedEntries<F> {
@@ -59,7 +97,7 @@ impl<F: AddressFamily> SavedEntries<F> {
         Self { partitions, last_epoch }
     }
 
-    pub fn compute_changes(&self, old: &Self) -> EntryChanges<F> {
+    pub fn compute_changes(&self, old: &Self) -> EntryChanges {
         let get_key = |entry: &Entry<F>| {
             (get_partition::<F>(entry.get_host()), entry.get_host(), entry.get_age(self.last_epoch))
         };
@@ -72,18 +110,19 @@ impl<F: AddressFamily> SavedEntries<F> {
         EntryChanges {
             elapsed_epochs: self.last_epoch.0.wrapping_sub(old.last_epoch.0) as u32,
             script,
-            inserted: Self::new(vec![Arc::new(inserted)], self.last_epoch),
+            inserted: EntryColumns::from_entries(
+                Self::new(vec![Arc::new(inserted)], self.last_epoch).list_entries(),
+            ),
         }
     }
 
-    pub fn apply_changes(&mut self, changes: &EntryChanges<F>) {
+    pub fn apply_changes(&mut self, changes: &EntryChanges) {
         let old = self.list_entries().map(|entry| SavedEntry {
             age: entry.age.wrapping_add(changes.elapsed_epochs),
             ..entry
         });
-        let mut entries = Vec::with_capacity(
-            self.iter_entries().count() + changes.inserted.iter_entries().count(),
-        );
+        let mut entries =
+            Vec::with_capacity(self.iter_entries().count() + changes.inserted.ages.len());
         changes.script.visit_new_items(old, changes.inserted.list_entries(), |saved| {
             entries.extend(saved.to_entry(Epoch(0)))
         });
