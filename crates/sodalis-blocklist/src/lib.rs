@@ -23,6 +23,7 @@ pub use formats::crowdsec::{
     MAX_LAPSED_BAN_COUNT, Poll, SentBan,
 };
 pub use formats::misp::MispEvent;
+pub use formats::nftables::NftablesDifferences;
 pub use formats::{Format, FormatContext, format_address_or_prefix};
 pub use listing::{Listing, Listings, StoredEntry};
 pub use name_servers::{RootZoneError, parse_root_zone};

@@ -4,7 +4,7 @@
 mod bird;
 pub mod crowdsec;
 pub mod misp;
-mod nftables;
+pub mod nftables;
 
 use std::io::{self, Write};
 use std::sync::LazyLock;
@@ -17,7 +17,8 @@ use sodalis_protocol::{Digest, Name};
 use sodalis_sketch::Vector;
 
 use crate::{
-    Action, Blocklist, BlocklistEntry, BlocklistSettings, Evidence, MispEvent, OutputPolicy,
+    Action, Blocklist, BlocklistEntry, BlocklistSettings, BlocklistSummary, Evidence, MispEvent,
+    OutputPolicy,
 };
 
 const STALE_COMMENT: &str = "# The newest epoch is not published, so sources may be missing.";
@@ -86,7 +87,7 @@ enum ReflectedTraffic {
     TcpSynAck,
     TcpReset,
     Icmp,
-    /// UDP from any source port.
+    /// UDP from the published reflection ports, or from any port if the results name none.
     Udp,
 }
 
@@ -182,12 +183,23 @@ impl Format {
         contents
     }
 
-    /// Hashes what a program loads from [`Self::render_file`], apart from comments and the time.
-    pub fn hash_rules(self, blocklist: &Blocklist, context: FormatContext) -> Digest {
-        let contents =
-            self.render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context });
-        let lines = contents.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
-        Digest::hash_value("sodalis output rules v1", &Vec::from_iter(lines))
+    /// Hashes what a program loads from `contents`, apart from comments and the time. `contents` is
+    /// what [`Self::render_file`] returned for `blocklist`.
+    pub fn hash_rules(
+        self,
+        contents: &[u8],
+        blocklist: &Blocklist,
+        context: FormatContext,
+    ) -> Digest {
+        let mut rules = match self {
+            Self::Nftables | Self::Misp => &self
+                .render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context }),
+            _ => contents,
+        };
+        while rules.starts_with(b"#") {
+            rules = rules.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
+        }
+        Digest::hash_bytes("sodalis output rules v1", rules)
     }
 }
 
@@ -198,6 +210,12 @@ impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.0())
     }
+}
+
+/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, unless there is none.
+fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
+    let ports = Vec::from_iter(summary.reflection_ports.iter().map(u16::to_string));
+    (!ports.is_empty()).then(|| ports.join(", "))
 }
 
 fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

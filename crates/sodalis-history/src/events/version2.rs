@@ -12,7 +12,7 @@ use sodalis_protocol::Epoch;
 use super::compaction::CompactedBatch;
 use super::sources::ReplayedChanges;
 use super::storage::{PROGRESS_KEY, read_progress};
-use super::{EventId, Tracker};
+use super::{Event, EventId, Tracker};
 use crate::tables::{
     BATCHES, COMPACTED_BATCHES, METADATA, decode_rows, decompress_text, read_metadata,
 };
@@ -55,6 +55,14 @@ pub fn convert_format_2(old: &ReadTransaction, transaction: &WriteTransaction) -
     }
     if progress.loss_id > progress.last_id {
         progress.losses.push(progress.last_time..convert_to_time(progress.loss_id)?);
+    } else if (1..=progress.deleted_id).contains(&progress.loss_id) {
+        // The batches around this loss are deleted, so the open event before it bounds its start.
+        let open_events = old.open_table(OPEN_EVENTS)?;
+        let start_time = match open_events.range(..=progress.loss_id)?.next_back() {
+            Some(row) => serde_json::from_str::<Event>(row?.1.value())?.time,
+            None => Timestamp::UNIX_EPOCH,
+        };
+        progress.losses.push(start_time..convert_to_time(progress.loss_id)?);
     }
     let mut tracker = Tracker { progress, own_sources, ..Tracker::default() };
     let mut changes = convert_open_events(old, transaction, &tracker)?;

@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use sodalis_sketch::Vector;
+use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::namespace::Namespace;
+use crate::nftables::is_load_complete;
 use crate::requirements::find_program;
 use crate::support::*;
 
@@ -67,13 +68,24 @@ impl Link {
 
     fn wait_for_ruleset(&self, is_expected: impl Fn(&str) -> bool) {
         wait_until("nftables has the expected rules", || {
-            is_expected(&self.receiver.run_command("nft list ruleset")).then_some(())
+            let ruleset = self.receiver.run_command("nft list ruleset");
+            (is_load_complete(&ruleset) && is_expected(&ruleset)).then_some(())
         });
     }
 }
 
 #[test]
 fn nftables_drops_a_listed_host_only_when_enforced() {
+    check_nftables_enforcement("", ["2a00:1::/64 timeout", "11.0.2.0/24"]);
+}
+
+#[test]
+fn nftables_differences_drop_a_listed_host_only_when_enforced() {
+    check_nftables_enforcement("max_script_entries = 0", ["2a00:1:: timeout", "11.0.2.0 timeout"]);
+}
+
+/// `expected_elements` are an IPv6 host and an IPv4 prefix, as `nft` lists them.
+fn check_nftables_enforcement(output_settings: &str, expected_elements: [&str; 2]) {
     let Some(link) =
         find_program("nft").and(find_program("nsenter")).and_then(|_| Link::create_namespaces())
     else {
@@ -86,7 +98,8 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
         [[blocklist.outputs]]
         format = 'nftables'
         path = {script:?}
-        command = ['nsenter', '--net={namespace}', 'nft', '-f', {script:?}]"
+        command = ['nsenter', '--net={namespace}', 'nft', '-f', {script:?}]
+        {output_settings}"
     );
     let gateway = TestGateway::start_in(directory, &settings);
     publish_attackers(&gateway);
@@ -107,7 +120,7 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     );
 
     let gateway = gateway.restart_gateway(&format!("blocklist.enforce = true\n{settings}"));
-    link.wait_for_ruleset(|rules| rules.contains("drop") && rules.contains("2a00:1::/64 timeout"));
+    link.wait_for_ruleset(|rules| rules.contains("drop") && rules.contains(expected_elements[0]));
     assert_eq!(link.count_delivered(SCANNER, 4000), 0);
     assert_eq!(link.count_delivered(REFLECTOR, 4000), 20);
     assert!((1..20).contains(&link.count_delivered(REFLECTOR, 123)));
@@ -119,29 +132,53 @@ fn nftables_drops_a_listed_host_only_when_enforced() {
     // The new intervals overlap the flushed ones.
     let gateway =
         gateway.restart_gateway(&format!("blocklist.include_prefixes = true\n{settings}"));
-    link.wait_for_ruleset(|rules| rules.contains("11.0.2.0/24") && !rules.contains("drop"));
+    link.wait_for_ruleset(|rules| rules.contains(expected_elements[1]) && !rules.contains("drop"));
+    assert_eq!(link.count_delivered(REFLECTOR, 123), 20);
+    let gateway = gateway.restart_gateway(&format!(
+        "blocklist.enforce = true\nblocklist.include_prefixes = true\n{settings}"
+    ));
+    link.wait_for_ruleset(|rules| rules.contains("drop"));
+    assert!((1..20).contains(&link.count_delivered(REFLECTOR, 123)));
     gateway.run_command("allowlist add 11.0.0.0/16 --reason customer").unwrap();
     link.wait_for_ruleset(|rules| !rules.contains("11.0."));
+}
+
+#[test]
+fn udp_reflector_is_limited_only_on_the_published_source_ports() {
+    let programs = find_program("nft").and(find_program("bird"));
+    let Some(link) = programs.and_then(|_| Link::create_namespaces()) else { return };
+    let gateway = TestGateway::start_gateway(
+        "blocklist = { enforce = true, reflector_bytes_per_second = 2100 }",
+    );
+    gateway.publish_findings(&Findings {
+        sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
+        activity: Activity { reflection_ports: vec![4500, 27_015], ..Activity::default() },
+        ..Findings::default()
+    });
+    let [script, routes] =
+        [("nftables", ""), ("flowspec", "router id 1;")].map(|(format, suffix)| {
+            let text = gateway.fetch_text(&format!("/v1/blocklist?format={format}")) + suffix;
+            std::fs::write(gateway.get_path(format), text).unwrap();
+            gateway.get_path(format).display().to_string()
+        });
+    link.receiver.run_command(&format!("nft -f {script}"));
+    assert_eq!(link.count_delivered(REFLECTOR, 4000), 20);
+    assert!((1..20).contains(&link.count_delivered(REFLECTOR, 27_015)));
+    link.receiver.run_command(&format!("bird -p -c {routes}"));
+    assert_contains(&gateway.read_file("flowspec"), "proto = 17; sport 4500, 27015;");
 }
 
 /// Starts a BIRD process with one BGP session to the other one, over loopback.
 fn start_bird(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Daemon {
     let other = 3 - number;
+    // The channels are those of the manual's example.
+    let manual_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operating/blocklist.md");
+    let manual = std::fs::read_to_string(manual_path).unwrap();
+    let direction =
+        if number == 1 { "import none; export all;" } else { "import all; export none;" };
+    let channels = manual.lines().filter(|line| line.contains("{ table sodalis_"));
     let channels =
-        [("ipv4", "blackhole4"), ("ipv6", "blackhole6"), ("flow4", "flow4"), ("flow6", "flow6")]
-            .map(|(channel, table)| {
-                let next_hop = match channel {
-                    "ipv4" => "next hop address 192.0.2.1;",
-                    "ipv6" => "next hop address 100::1;",
-                    _ => "",
-                };
-                let direction = if number == 1 {
-                    "import none; export all;"
-                } else {
-                    "import all; export none;"
-                };
-                format!("{channel} {{ table sodalis_{table}; {direction} {next_hop} }};")
-            });
+        Vec::from_iter(channels.map(|line| line.replace("import none; export all;", direction)));
     let config = format!(
         "router id 127.0.0.{number};\nprotocol device {{}}\n{prelude}
             protocol bgp {{
