@@ -44,3 +44,25 @@ These were chosen by reasoning, and not measured against their alternatives.
 - **A proposal is a record.** Otherwise a new Raft leader could not justify it after a faulty group has withdrawn its statements.
 - **View 0 ends at once if no certificate is possible any more,** and timeouts stop doubling at 32 s.
 - **0.3.0's records are applied by their old rules,** because `SealWithManifest` and the abbreviated records depend on the state and cannot be converted one by one.
+
+## Model check
+
+The model drives `GroupState`, the signer and the planner. In each step, a leader sees any subset of the honest groups' statements and one message of the faulty group.
+Trying all combinations of old statements would be too slow, and adds nothing, because the faulty group relays every certificate that they allow.
+
+| Scenario with a faulty group | Groups | Views | States |
+| --- | --- | --- | --- |
+| A manifest, with a healthy member whose acceptance is withheld | 4 | 2 | 376,068 |
+| An outcome, with aborts at any time | 4 | 2 | 260,271 |
+| The outcomes and entries of two epochs | 4 | 1 | 165,301 |
+| A manifest | 3 | 3 | 3,558 |
+
+These four and 19,700 random walks took 270 CPU-seconds, so the default tests run smaller ones. Three views among four groups are covered only by the random walks.
+The model found no violation in the product. It also missed all five problems above, which concern timing, tolerated faults and keys.
+It caught each of the nine patches in `crates/sodalis-protocol/planted-bugs/`.
+
+## A faulty group on real nodes
+
+The simulation's `faulty-group` scenario withholds, delays and falsifies one group's messages. In its first 200 seeds, no epoch failed or lacked a healthy member.
+Two seeds exceeded the bound on a gateway's calls, at 404% and 413% of a healthy epoch's: the faulty group answered each poll at once, without the acceptance.
+A gateway now waits out a poll that brings nothing new, which gave 280% and 288%.

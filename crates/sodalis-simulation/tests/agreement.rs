@@ -8,14 +8,15 @@ use sodalis_protocol::GroupSet;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_simulation::cluster::faulty_group::{Misbehavior, run_misbehaviors};
-use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::cluster::scenarios::start_cluster;
+use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::world::run_simulation;
 
 fn check_misbehaviors(groups: GroupSet, combinations: &[&[Misbehavior]]) {
     combinations.par_iter().enumerate().for_each(|(seed, misbehaviors)| {
         let report = run_simulation(seed as u64, async |world| {
             world.set_groups(groups);
-            run_misbehaviors(&world, misbehaviors.to_vec()).await;
+            run_misbehaviors(start_cluster(&world).await, misbehaviors.to_vec()).await;
         });
         assert_eq!(report.violations, [""; 0], "seed={seed}, {misbehaviors:?}");
     });
@@ -43,6 +44,29 @@ fn faulty_one_of_three_groups_causes_no_second_result_and_excludes_no_member() {
         GroupSet::THREE,
         &[&[WithholdAcceptance, ContradictSeals], &[ContradictVotes]],
     );
+}
+
+#[test]
+#[ignore = "takes some CPU-minutes; see docs/internals/agreement.md"]
+fn faulty_one_of_four_groups_fails_no_epoch_of_40_members() {
+    Misbehavior::ALL.into_par_iter().enumerate().for_each(|(seed, misbehavior)| {
+        let report = run_simulation(seed as u64, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape { member_count: 40, ..ClusterShape::SMALLEST };
+            let options =
+                ClusterOptions { layout_size: LayoutSize::Small, ..ClusterOptions::default() };
+            run_misbehaviors(
+                Cluster::start_with_capacity(&world, shape, options),
+                vec![misbehavior],
+            )
+            .await;
+        });
+        println!(
+            "{misbehavior:?}: at most {:?}",
+            report.durations.iter().map(|(_, latency)| latency).max().unwrap()
+        );
+        assert_eq!(report.violations, [""; 0], "seed={seed}, {misbehavior:?}");
+    });
 }
 
 /// The gates wait until the members have their receipts, and then two groups lose power.

@@ -210,13 +210,14 @@ impl FaultyGroup {
 pub async fn run_faulty_group(world: World) {
     world.set_groups(GroupSet::FOUR);
     let misbehaviors = (0..world.draw_number(1..=3)).map(|_| world.draw_item(&Misbehavior::ALL));
-    run_misbehaviors(&world, misbehaviors.collect()).await;
+    let misbehaviors = Vec::from_iter(misbehaviors);
+    run_misbehaviors(start_cluster(&world).await, misbehaviors).await;
 }
 
 /// With four groups, every epoch must be complete within 10 s. With three, an epoch may fail, but none
 /// may lack a healthy member.
-pub async fn run_misbehaviors(world: &World, misbehaviors: Vec<Misbehavior>) {
-    let cluster = start_cluster(world).await;
+pub async fn run_misbehaviors(cluster: Cluster, misbehaviors: Vec<Misbehavior>) {
+    let world = &cluster.world;
     let group = cluster.draw_group();
     let recipients = cluster.groups.without(cluster.draw_group());
     // A member that shows its certificate to one group only makes the seals differ, which needs a leader.

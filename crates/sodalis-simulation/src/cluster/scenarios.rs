@@ -40,7 +40,7 @@ pub const BAD_LINKS: &[Fault] = &[Fault::PartialPartition, Fault::LossyNetwork];
 pub const HIDDEN_FAULTS: &[Fault] = &[Fault::DistantClock, Fault::HungDisk, Fault::SlowPort];
 
 /// Starts a cluster of a random shape, and waits until it is healthy.
-pub(super) async fn start_cluster(world: &World) -> Cluster {
+pub async fn start_cluster(world: &World) -> Cluster {
     start_with_options(world, ClusterShape::draw_shape(world), ClusterOptions::default()).await
 }
 

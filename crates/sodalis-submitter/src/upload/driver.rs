@@ -55,6 +55,8 @@ pub struct UploadDriver {
     /// Shared by the drivers of all groups.
     progress: watch::Sender<UploadProgress>,
     header_time: Instant,
+    /// When the current poll's wait ends, if the group has nothing to report.
+    poll_end_time: Instant,
 }
 
 impl UploadDriver {
@@ -82,6 +84,7 @@ impl UploadDriver {
             failure_count: 0,
             progress,
             header_time: Instant::now(),
+            poll_end_time: Instant::now(),
         }
     }
 
@@ -220,7 +223,7 @@ impl UploadDriver {
         (wait_duration, wait_duration + response_timeout + allowance)
     }
 
-    fn start_call(&self, action: &Action) -> BoxFuture<'static, CallResult> {
+    fn start_call(&mut self, action: &Action) -> BoxFuture<'static, CallResult> {
         let (Action::SendShard { address, delay, .. } | Action::SendHeader { address, delay, .. }) =
             action;
         let peer = Peer { party: Party::Group(self.group), address: address.clone() };
@@ -249,6 +252,7 @@ impl UploadDriver {
                 // Shards may be waiting for this poll's success.
                 let is_urgent = self.state.is_group_unavailable();
                 let wait_millis = if is_urgent { 0 } else { wait_duration.as_millis() as u64 };
+                self.poll_end_time = Instant::now() + *delay + Duration::from_millis(wait_millis);
                 let request = Submit {
                     header,
                     certificate: self.certificate.clone(),
@@ -275,6 +279,8 @@ impl UploadDriver {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
             Ok(SubmitResponse::Pending { missing_shards, roster, acceptance, is_certified }) => {
+                let has_news =
+                    acceptance.is_some() || roster.is_some() || !missing_shards.is_empty();
                 if let Some(acceptance) = acceptance {
                     let consortium = &self.uploader.consortium;
                     self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
@@ -283,7 +289,12 @@ impl UploadDriver {
                     self.record_certification();
                 }
                 let now = Instant::now();
-                let delay = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now) - now;
+                let mut next_time = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now);
+                // A faulty group must not speed up the polls by answering at once.
+                if !has_news {
+                    next_time = next_time.max(self.poll_end_time);
+                }
+                let delay = next_time - now;
                 roster.into_iter().for_each(|new| self.uploader.set_roster(self.group, new));
                 // The gateway's status polls may have brought a newer one.
                 let roster = Some(self.uploader.rosters.lock()[self.group].clone());
