@@ -38,3 +38,5 @@ shard to every node, 247 MB in an epoch. A failed copy is now repeated after 4 s
 A planned change of the spare first took effect with each new entry. Under overload, an entry came 0.15 s before a close.
 The new primary had prepared nothing for that epoch, and it failed. The change now waits for the time between one epoch's
 uploads and the next one's sessions.
+That alone did not fix the seed. The early sessions of the next epoch, which was later shed, also stretched an evaluation of 12.6 s past its
+deadline. No early session now runs beside an evaluation that is over 5 s past its close.

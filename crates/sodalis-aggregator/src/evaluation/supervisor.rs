@@ -19,6 +19,9 @@ use crate::store::EpochShares;
 /// An epoch without a manifest gets sessions only while fewer older epochs have them, so early gates
 /// take nothing from two admitted epochs of an overloaded group.
 const MAX_EARLY_EPOCH_COUNT: usize = 2;
+/// Nor does it get sessions while an evaluation has used more than `vote_deadline_ms` divided by this.
+/// That evaluation may need all cores to meet its deadline, and the later epoch may be shed anyway.
+const LATE_EVALUATION_DIVISOR: u64 = 4;
 
 /// This node's work on one epoch. Dropping it stops the work.
 struct EpochTasks {
@@ -162,11 +165,12 @@ impl Evaluation {
             consortium.get_epoch_at(now_millis + lead_time.as_millis() as u64);
         let last_open_epoch = state.get_open_epochs().keys().next_back();
         let end = first_distant_epoch.max(last_open_epoch.map_or(Epoch(0), |last| *last + 1));
-        let mut epochs = Vec::new();
+        let (mut epochs, mut has_late_evaluation) = (Vec::new(), false);
         for epoch in (state.get_window().start.0..state.get_window().end.min(end).0).map(Epoch) {
             let configuration_hash = consortium.get_configuration_hash(epoch);
             let timing = consortium.get_configuration(epoch).timing;
             let open = state.get_open_epochs().get(&epoch);
+            let elapsed_millis = now_millis.saturating_sub(timing.get_close_millis(epoch));
             let is_active = match open.and_then(|open| open.manifest.as_ref()) {
                 // A node that lacks the manifest's version would apply the wrong thresholds.
                 Some(manifest) => {
@@ -178,12 +182,15 @@ impl Evaluation {
                     timing.clock == ClockKind::System
                         && epoch < first_distant_epoch
                         && epochs.len() < MAX_EARLY_EPOCH_COUNT
-                        && now_millis.saturating_sub(timing.get_close_millis(epoch))
-                            < timing.vote_deadline_ms
+                        && !has_late_evaluation
+                        && elapsed_millis < timing.vote_deadline_ms
                 }
             };
             if is_active && !self.context.are_shares_obsolete(state, epoch) {
                 epochs.push((epoch, configuration_hash));
+                has_late_evaluation |= open
+                    .is_some_and(|it| it.manifest.is_some() && it.vote.is_none())
+                    && elapsed_millis > timing.vote_deadline_ms / LATE_EVALUATION_DIVISOR;
             }
         }
         epochs
