@@ -171,13 +171,15 @@ fn sweep_of_a_known_ipv6_prefix_exposes_a_source_with_two_reporters() {
     assert_eq!(sources, ["2a00:1:5d::/48"]);
 }
 
-/// Returns the findings if member 5, which reports [`SOURCE`], has fewer and more sources than rows.
-/// Members 0 and 1 vote for that source, and for `incomplete_reports`.
+/// Returns the findings if member 5, which reports 100 scanners, has fewer and more sources than
+/// rows. Members 0 and 1 vote for those scanners, and for `incomplete_reports`.
 fn merge_below_and_above_capacity() -> [Findings; 2] {
+    let scanners = Vec::from_iter((0..100).map(|index| IpAddr::from([11, 7, index, 1])));
     [60_000, 90_000].map(|source_count| {
-        let mut reports = create_reports(&[0, 1, 5]);
+        let mut reports = create_reports(&[]);
+        reports[..2].fill_with(|| detect_probes(&scanners));
         reports[..2].iter_mut().for_each(|report| report.activity.is_incomplete = true);
-        reports[5] = add_sources(detect_probes(&[SOURCE]), 1 << 16..(1 << 16) + source_count);
+        reports[5] = add_sources(detect_probes(&scanners), 1 << 16..(1 << 16) + source_count);
         merge_reports(&reports)
     })
 }
@@ -190,8 +192,9 @@ fn two_members_learn_that_a_third_is_over_capacity() {
 
 #[test]
 fn min_packets_shows_that_a_reporter_is_over_capacity() {
-    let [below, above] = merge_below_and_above_capacity().map(|it| it.sources[0].min_packets);
-    assert_eq!([below, above], [10_000, 0]);
+    let has_source_without_row = merge_below_and_above_capacity()
+        .map(|findings| findings.sources.iter().any(|source| source.min_packets == 0));
+    assert_eq!(has_source_without_row, [false, true]);
 }
 
 #[test]
