@@ -9,12 +9,12 @@ use crate::support::{
 /// Sends the probes of each source to m01, m02 and m03, split between the embedded collector and
 /// the processes `c1` and `c2`. Returns the released prefixes, once there are `source_count`.
 fn publish_split_probes(cluster: &TestCluster, source_count: usize) -> Vec<String> {
-    let probe_counts = [("11.0.1.7", [2, 2, 1]), ("11.0.2.7", [1, 0, 1]), ("11.0.3.7", [2, 0, 3])];
+    let probe_counts = [("11.0.1.7", [1, 1, 1]), ("11.0.2.7", [1, 0, 1]), ("11.0.3.7", [1, 0, 2])];
     let result = cluster.repeat_until_released(source_count, || {
         for (member_index, member) in ["m01", "m02", "m03"].into_iter().enumerate() {
             for (collector_index, suffix) in ["", "-c1", "-c2"].into_iter().enumerate() {
                 let probes = probe_counts.map(|(source, counts)| {
-                    // Each collector sees other targets, because a scanner needs 5 distinct ones.
+                    // Each collector sees other targets, because a scanner needs 3 distinct ones.
                     let first_index: u16 = counts[..collector_index].iter().sum();
                     let probe_count = first_index + counts[collector_index];
                     create_probes(member_index, source, probe_count).split_off(first_index.into())

@@ -15,7 +15,7 @@ const SOURCES: [(u8, u8, &[u8], u32); 5] = [
     (1, 6, &create_tcp_header(0x02), 5),
     (2, 17, &[0xc3, 0x50, 0x13, 0xc4, 0, 12, 0, 0, 1, 2, 3, 4], 5),
     // Below the threshold, SYN-ACK backscatter, and echo replies.
-    (3, 6, &create_tcp_header(0x02), 4),
+    (3, 6, &create_tcp_header(0x02), 2),
     (4, 6, &create_tcp_header(0x12), 9),
     (5, 1, &[0; 8], 9),
 ];
