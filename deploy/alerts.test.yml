@@ -89,18 +89,20 @@ tests:
       - { series: sodalis_gateway_last_result_timestamp_seconds, values: -11+180x3 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 5m, exp_samples: [] }
-  - name: one missing group of four and a shortened retention are warnings
+  - name: one missing group of four, a failed evaluation and a shortened retention are warnings
     interval: 1m
     input_series:
       - { series: 'sodalis_gateway_problem{kind="group_missing"}', values: 1x10 }
       - { series: 'sodalis_gateway_group_reachable{group="d"}', values: 1x10 }
       - { series: 'sodalis_gateway_results_total{status="failed"}', values: 0x10 }
+      - { series: sodalis_evaluation_failures_total, values: 0+1x10 }
       - { series: sodalis_ledger_effective_retention_seconds, values: 3600x10 }
       - { series: sodalis_ledger_configured_retention_seconds, values: 604800x10 }
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
+          - { labels: '{alertname="SodalisEvaluationFailed", severity="warning"}', value: 1 }
           - { labels: '{alertname="SodalisGroupMissing", severity="warning"}', value: 1 }
           - { labels: '{alertname="SodalisRetentionShortened", severity="warning"}', value: 1 }
   - name: nodes that stop during announced maintenance raise no critical alert

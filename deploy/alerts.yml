@@ -53,6 +53,10 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "A group takes no part in the epochs; results need three groups" }
+      - alert: SodalisEvaluationFailed
+        expr: increase(sodalis_evaluation_failures_total[15m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "An evaluation by the groups {{ $labels.triple }} failed; one of them may be faulty" }
       - alert: SodalisMaintenanceLong
         expr: sodalis_group_is_in_maintenance == 1
         for: 12h

@@ -291,6 +291,8 @@ fn bird_announces_and_withdraws_routes() {
 
     let gateway =
         gateway.restart_gateway(&format!("blocklist.enforce = true\n{}", settings.concat()));
+    gateway.append_failed_epochs(60);
+    publish_attackers(&gateway);
     wait_for_routes(10);
     let config_path = gateway.get_path("gateway.toml");
     drop(gateway);
