@@ -11,7 +11,9 @@ use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
-use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
+use sodalis_simulation::cluster::{
+    Cluster, ClusterOptions, ClusterShape, LayoutSize, create_consortium,
+};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, World, run_simulation};
 use tokio::time::sleep;
@@ -469,5 +471,40 @@ fn leader_change_after_a_restart_of_all_groups_does_not_repeat_the_refill() {
         cluster.wait_for_result(epoch).await;
         let duration = restart_time.elapsed();
         assert!(duration < Duration::from_secs(10), "the ledger resumed after {duration:?}");
+    });
+}
+
+/// Group a misses the start of a version that rotates its own key, or another group's.
+#[test]
+fn group_that_was_down_during_a_key_rotation_replaces_the_next_lost_group() {
+    [GroupId::A, GroupId::B].into_par_iter().for_each(|rotated_group| {
+        run_simulation(0, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape::SMALLEST;
+            let initial = create_consortium(&world, shape.member_count, |_| {});
+            let changed = create_changed_consortium(&initial, &Party::Group(rotated_group));
+            let change_epoch = changed.get_latest().first_epoch;
+            let shape = ClusterShape { member_count: shape.member_count + 1, ..shape };
+            let cluster = Cluster::create_machines(&world, shape, changed);
+            cluster.exempt_gateway(cluster.gateways.last().unwrap(), FIRST_EPOCH..change_epoch);
+            let set_ignores_versions = |ignores_versions| {
+                for node in &cluster.nodes.a {
+                    node.conditions.send_modify(|it| it.ignores_versions = ignores_versions);
+                }
+            };
+            cluster.nodes.a.iter().for_each(|node| cluster.install_consortium(node, &initial));
+            set_ignores_versions(true);
+            world.list_machines().iter().for_each(Machine::start_process);
+            cluster.wait_for_result(FIRST_EPOCH).await;
+            cluster.nodes.a.iter().for_each(|node| node.kill_process());
+            cluster.wait_for_result(change_epoch + 1).await;
+            set_ignores_versions(false);
+            cluster.nodes.a.iter().for_each(Machine::start_process);
+            cluster.wait_until_unfenced(GroupId::A).await;
+            cluster.nodes.c.iter().for_each(|node| node.kill_process());
+            cluster.wait_for_result(cluster.get_current_epoch() + 1).await;
+            cluster.nodes.c.iter().for_each(Machine::start_process);
+            cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 1).await;
+        });
     });
 }

@@ -36,7 +36,7 @@ impl Change<'_> {
             (Party::Member(_), Source::InstalledFile)
             | (Party::Group(_), Source::TrustedPeers | Source::Restore) => {}
             (Party::Member(_), _) => self.check_keys(party)?,
-            // All three groups must have a version before any of them uses it. If they did, a
+            // All running groups must have a version before any of them uses it. If they did, a
             // node that missed it gets it from them.
             (Party::Group(_), Source::InstalledFile) => ensure!(
                 current_epoch + 1 < changed_epoch,
