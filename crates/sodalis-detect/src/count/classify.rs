@@ -132,14 +132,14 @@ fn has_probe_flags(record: &FlowRecord, flags: u8) -> bool {
 
 const SCTP: u8 = 132;
 
-/// Returns whether the SCTP `record` has only INIT chunks. Exporters state no chunk type, but an ABORT is
-/// shorter than an INIT, and an INIT ACK with its cookie is longer.
+/// Returns whether the SCTP `record` has only INIT chunks. Exporters state no chunk type, but a plain ABORT
+/// has only 16 bytes, and an INIT ACK with its cookie has over 100.
 fn is_sctp_init(record: &FlowRecord) -> bool {
     /// The first INIT and the retransmissions that RFC 9260 recommends.
     const MAX_INIT_COUNT: u64 = 9;
     !record.is_later_fragment
         && record.packets <= Some(MAX_INIT_COUNT)
-        && has_payload_sizes(record, 32..=100)
+        && has_payload_sizes(record, 20..=100)
 }
 
 /// Returns whether the mean size of the packets of `record`, without their IP header, is in `sizes`.

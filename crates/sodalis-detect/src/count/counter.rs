@@ -536,8 +536,11 @@ impl<F: AddressFamily> Space<F> {
         {
             counts.connections.add_record(record, (source, destination));
         }
+        let is_unused = self.unused.contains_value(destination);
+        let is_unused_space_probe = is_unused && is_probe(record);
         let flood_class = classify_record(record);
         let stride = match (flood_class, count_packets(record)) {
+            _ if is_unused_space_probe => 1,
             (Some((_, Purpose::Lookup)), ..=4) => LOOKUP_STRIDE,
             (_, 1) if is_established => {
                 let interval = record.sampling_interval.map_or(1, u32::from);
@@ -553,8 +556,8 @@ impl<F: AddressFamily> Space<F> {
             }
         }
         let mut class = flood_class.map_or(VECTOR_INDEX_MASK, |(vector, _)| vector as u8);
-        if self.unused.contains_value(destination) {
-            class |= IS_UNUSED | if is_probe(record) { IS_PROBE } else { 0 };
+        if is_unused {
+            class |= IS_UNUSED | if is_unused_space_probe { IS_PROBE } else { 0 };
         } else if !is_established && is_used_space_probe(record) {
             class |= IS_PROBE;
         }

@@ -22,6 +22,7 @@ mod measurements;
 mod missed_changes;
 mod model;
 mod namespace;
+mod nftables;
 mod outputs;
 #[path = "../common/requirements.rs"]
 mod requirements;
