@@ -5,6 +5,9 @@
 //!
 //! It models the votes of 40 members. The reader sees a source's count band in each epoch, and knows
 //! its period. It is trained on other sources under the same policy.
+//!
+//! The further arguments `scan_window_seconds=60 scan_min_probes=2` model reflectors instead of scanners.
+//! The row for 50 s is then the vote that `flood_window_seconds` holds.
 
 #[path = "../tests/detection/traffic.rs"]
 mod traffic;
@@ -58,6 +61,7 @@ impl Source {
         epoch_count: usize,
         sequential_percent: u32,
         churn_percent: u32,
+        (window_epochs, min_count): (usize, i64),
     ) -> Self {
         let rng = &mut SeededRng::seed_from_u64(seed);
         let (rate, reach) = (10f64.powf(rng.random_range(1.0..4.0)), rng.random_range(0.05..0.25));
@@ -72,7 +76,7 @@ impl Source {
         for (rank, &member) in members.iter().enumerate() {
             let mean = rate * (member as f64 + 1.0).powf(-0.8) / WINDOW_EPOCHS as f64;
             let limit = (-if period > 1 { 8.0 } else { mean.min(8.0) }).exp();
-            let (mut counts, mut window_count) = ([0; WINDOW_EPOCHS], 0);
+            let (mut counts, mut window_count) = (vec![0; window_epochs], 0);
             for (epoch, reporters) in reporters.iter_mut().enumerate() {
                 let is_active = match period {
                     1 => !has_churn || (epoch + phase) / run_epochs % 2 == 0,
@@ -83,8 +87,8 @@ impl Source {
                     (count, product) = (count + 1, product * rng.random::<f64>());
                 }
                 window_count +=
-                    count - std::mem::replace(&mut counts[epoch % WINDOW_EPOCHS], count);
-                *reporters |= u64::from(count > 0 && window_count >= 5) << member;
+                    count - std::mem::replace(&mut counts[epoch % window_epochs], count);
+                *reporters |= u64::from(count > 0 && window_count >= min_count) << member;
             }
         }
         Self { seed, period, members: reporters.iter().fold(0, |a, b| a | b), reporters }
@@ -241,7 +245,12 @@ fn measure_reader(views: &[&Vec<(View, bool)>]) -> f64 {
 
 fn main() {
     use Policy::*;
-    let ([seed, sequential_percent, churn_percent, absence_count], _) = traffic::parse_arguments();
+    let ([seed, sequential_percent, churn_percent, absence_count], settings) =
+        traffic::parse_arguments();
+    let rule = (
+        settings.scan_window_seconds.div_ceil(EPOCH_SECONDS) as usize,
+        settings.scan_min_probes.into(),
+    );
     // The length in epochs and the count of the absences in each column.
     let absences = [(1, 1), (6, 1), (60, 1), (360, 1), (1, absence_count)];
     let epoch_count =
@@ -255,6 +264,7 @@ fn main() {
                 epoch_count,
                 sequential_percent as u32,
                 churn_percent as u32,
+                rule,
             )
         })
         .collect();
@@ -274,7 +284,9 @@ fn main() {
     let rows = [6, 60]
         .into_iter()
         .flat_map(|lifetime_epochs| policies.map(|policy| (lifetime_epochs, policy)));
-    for row @ (lifetime_epochs, policy) in [(0, All), (1, All), (1, Half)].into_iter().chain(rows) {
+    for row @ (lifetime_epochs, policy) in
+        [(0, All), (1, All), (1, Half), (5, All)].into_iter().chain(rows)
+    {
         let run_source = |source| {
             let voting = Voting::new(source, row);
             let is_visible = source.period > 1 && source.members.count_ones() >= 3;

@@ -6,7 +6,7 @@ use sodalis_protocol::config::deserialize_prefixes;
 use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 
 use crate::address::{AddressFamily, canonicalize_prefix};
-use crate::flood::buckets::Volume;
+use crate::flood::buckets::{TICKS_PER_EPOCH, Volume};
 use crate::flood::destinations::Destination;
 use crate::flood::feeds::MIN_WARM_UP_EPOCHS;
 use crate::scan::row::Row;
@@ -172,6 +172,7 @@ pub(crate) struct Rules {
     pub flood_window_epochs: u32,
     /// The epochs, the open one included, to which a record can add packets.
     pub bucket_count: u32,
+    pub ticks_per_milli: f32,
     /// What [`MIN_WARM_UP_SECONDS`] adds to a warm-up of short epochs.
     pub added_warm_up_epochs: u32,
     /// The consortium's threshold, for an epoch. A member raises its packets and bytes together.
@@ -222,6 +223,7 @@ impl Rules {
             added_warm_up_epochs: MIN_WARM_UP_SECONDS
                 .div_ceil(epoch_seconds)
                 .saturating_sub(MIN_WARM_UP_EPOCHS),
+            ticks_per_milli: TICKS_PER_EPOCH as f32 / (1000.0 * epoch_seconds as f32),
             bucket_count: MAX_PACKET_AGE_SECONDS.div_ceil(epoch_seconds).max(2),
             lowest_flood_threshold: Volume {
                 packets: min_rate as f32,

@@ -125,7 +125,7 @@ impl Buckets {
         totals.fold(Volume::ZERO, |peak, total| peak.combine_with(total, f32::max))
     }
 
-    fn get_total(&self, index: usize) -> Volume {
+    pub fn get_total(&self, index: usize) -> Volume {
         let get_volume = |buckets: &[Volume]| buckets.get(index).copied().unwrap_or_default();
         get_volume(&self.arrived) + get_volume(&self.earlier)
     }

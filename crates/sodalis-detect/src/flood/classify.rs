@@ -61,7 +61,12 @@ impl Purpose {
 /// Returns the mean length of the packets of `record`, or 0 if it has no byte count.
 #[inline(always)]
 pub fn get_packet_bytes(record: &FlowRecord) -> u16 {
-    (record.bytes.unwrap_or(0) as f32 / count_packets(record) as f32).round() as u16
+    let bytes = record.bytes.unwrap_or(0);
+    let mean = match count_packets(record) {
+        1 => bytes,
+        packets => bytes / packets,
+    };
+    mean.try_into().unwrap_or(u16::MAX)
 }
 
 /// Returns the vector to which the inbound `record` would belong in a flood, and its purpose otherwise.

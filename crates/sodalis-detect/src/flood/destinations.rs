@@ -8,7 +8,7 @@ use sodalis_sketch::{Flag, Prefix, Vector};
 
 use super::buckets::{Buckets, UsualArrivals, Volume};
 use super::classify::Purpose;
-use super::row::FloodRow;
+use super::row::{FloodRow, sum_samples};
 use crate::address::AddressFamily;
 use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
@@ -36,6 +36,8 @@ const MIN_BASELINE: f32 = 0.01;
 const MAX_NOISE_DEVIATIONS: f64 = 4.0;
 const MIN_NOISE_FACTOR: f32 = 0.25;
 const VECTOR_MASK: u64 = 0x3f;
+/// More keys do not fit into a processor's cache.
+const MAX_CACHED_KEY_COUNT: usize = 4096;
 /// The memory of one key with epochs of 10 s.
 const KEY_BYTES: usize = 384;
 
@@ -119,6 +121,8 @@ pub struct Surges {
     pub address_excess: HashMap<TrafficKey, f32>,
     prefixes: HashSet<u64>,
     regions: HashSet<u64>,
+    /// One bit for the region of each of `prefixes` and `regions`, modulo 127. It spares most lookups.
+    region_bits: u128,
 }
 
 impl Surges {
@@ -127,7 +131,9 @@ impl Surges {
     #[inline]
     pub fn covers_row<F: AddressFamily>(&self, row: &FloodRow<F>) -> bool {
         let prefix = row.get_destination_prefix();
-        self.prefixes.contains(&prefix) || self.regions.contains(&(prefix >> F::REGION_BITS))
+        let region = prefix >> F::REGION_BITS;
+        self.region_bits >> (region % 127) & 1 == 1
+            && (self.prefixes.contains(&prefix) || self.regions.contains(&region))
     }
 }
 
@@ -179,14 +185,32 @@ pub struct Destinations {
 }
 
 impl Destinations {
+    pub fn add_rows<F: AddressFamily>(&mut self, rows: &[FloodRow<F>], rules: &Rules) {
+        // Consecutive records of a flood mostly have the same totals, which are then updated once.
+        let runs = rows.chunk_by(FloodRow::has_totals_of);
+        if self.traffic.len() > MAX_CACHED_KEY_COUNT {
+            // These lookups do not depend on each other, so their cache misses overlap.
+            let is_known = |row: &&FloodRow<F>| {
+                self.get_buckets(row.get_key()).is_some_and(|it| it.get_total(0).packets > 0.0)
+            };
+            std::hint::black_box(runs.clone().map(|run| &run[0]).filter(is_known).count());
+        }
+        for run in runs {
+            let mut row = run[0];
+            row.samples = sum_samples(run);
+            row.estimated_packets = run.iter().map(|row| row.estimated_packets).sum();
+            self.add_row(&row, rules);
+        }
+    }
+
     /// Adds `row` to the totals of its prefix, and where a rule needs them, of its address and region.
     #[inline(always)]
-    pub fn add_row<F: AddressFamily>(&mut self, row: &FloodRow<F>, rules: &Rules) {
+    fn add_row<F: AddressFamily>(&mut self, row: &FloodRow<F>, rules: &Rules) {
         let prefix_packets = self.add_to_key(row.get_key(), row, rules);
         if !rules.has_baselines() {
             return;
         }
-        if !row.has_unused_destination() {
+        if !row.has_unused_destination() && row.purpose != Purpose::Lookup {
             self.add_to_key(row.get_key().to_region::<F>(), row, rules);
         }
         if matches!(row.purpose, Purpose::Control | Purpose::Amplified)
@@ -311,6 +335,12 @@ impl Destinations {
                 Destination::Region(index) => _ = surges.regions.insert(index),
             };
         }
+        let regions = surges
+            .prefixes
+            .iter()
+            .map(|prefix| prefix >> F::REGION_BITS)
+            .chain(surges.regions.iter().copied());
+        surges.region_bits = regions.fold(0, |bits, region| bits | 1 << (region % 127));
         surges
     }
 

@@ -51,10 +51,6 @@ pub struct Partition<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> Partition<F> {
-    pub fn count_dropped_records(&self, block: u64) -> f32 {
-        self.table.dropped_records.get(&block).copied().unwrap_or(0.0)
-    }
-
     /// Learns the usual rates of the closed epoch's senders. A reported sender loses its usual rate.
     pub fn learn_rates(&mut self, context: LearningContext) {
         let host_level =

@@ -49,7 +49,7 @@ pub fn vote_on_rows<F: AddressFamily>(
         let (mut counted_rows, mut noisy_prefixes) = (Vec::new(), HashSet::default());
         visit_sources(
             &rows,
-            |block| partition.count_dropped_records(block),
+            |block| partition.table.count_dropped_records(block),
             |rows, floors| {
                 let has_ancestors = F::FAMILY == Family::Ipv6 && !spoofed.contains_flag(vector);
                 if sum_samples(rows) < min_samples && !has_ancestors {

@@ -65,11 +65,12 @@ impl<F: AddressFamily> FloodRow<F> {
         let (vector, purpose) = observation.get_flood_class()?;
         let assumed_millis = if rules.has_baselines() { ASSUMED_DURATION_MILLIS } else { 0 };
         let duration_millis = observation.get_duration_millis().unwrap_or(assumed_millis);
-        let convert_millis =
-            |millis: f32| millis * TICKS_PER_EPOCH as f32 / (1000.0 * rules.epoch_seconds as f32);
-        let length = (convert_millis(duration_millis as f32) as u32).max(1);
-        let end = convert_millis(observation.get_end_millis() as f32).floor() as i32;
-        let newest = (TICKS_PER_EPOCH as i32 - end - i32::from(length == 1)).max(0) as u32;
+        let convert_millis = |millis: i64| (millis as f32 * rules.ticks_per_milli) as u32;
+        let length = convert_millis(duration_millis.into()).max(1);
+        // A single packet at the very start of an epoch belongs to that epoch.
+        let newest = convert_millis(
+            1000 * i64::from(rules.epoch_seconds) - observation.get_end_millis() - 1,
+        ) + u32::from(length > 1);
         let oldest = newest.saturating_add(length).min(rules.bucket_count * TICKS_PER_EPOCH);
         let counted_length = oldest.checked_sub(newest).filter(|&ticks| ticks > 0)?;
         let window_epochs = rules.flood_window_epochs.max(1);
@@ -81,13 +82,17 @@ impl<F: AddressFamily> FloodRow<F> {
         // A delta that keeps its flow's start time has its true rate from the third export on.
         let is_initial = oldest > warm_epoch_count.saturating_mul(TICKS_PER_EPOCH)
             || (observation.predates_exporter() && warm_epoch_count < 3 * rules.bucket_count);
+        let mut samples = observation.sampled_packets as f32;
+        let mut estimated_packets = samples * observation.sampling_interval as f32;
+        if length > 1 {
+            samples = samples * window_epochs as f32 / sample_epochs as f32;
+            estimated_packets *= counted_length as f32 / length as f32;
+        }
         Some(Self {
             host: observation.host,
             destination: observation.destination,
-            samples: observation.sampled_packets as f32 * window_epochs as f32
-                / sample_epochs as f32,
-            estimated_packets: observation.estimate_packets() as f32
-                * (counted_length as f32 / length as f32),
+            samples,
+            estimated_packets,
             source_port: observation.source_port,
             port: observation.port,
             packet_bytes: observation.packet_bytes,
@@ -135,6 +140,7 @@ impl<F: AddressFamily> FloodRow<F> {
         Volume { packets, bytes: packets * f32::from(self.packet_bytes) }
     }
 
+    #[inline(always)]
     pub fn add_to_buckets(&self, buckets: &mut Buckets) {
         buckets.add_volume(self.get_volume(), self.get_span(), self.is_current());
     }
@@ -178,6 +184,15 @@ impl<F: AddressFamily> FloodRow<F> {
     /// Returns whether it stands for several records.
     pub fn is_folded(&self) -> bool {
         self.flags & IS_FOLDED != 0
+    }
+
+    /// Returns whether both rows add to the same buckets of the same totals.
+    #[inline(always)]
+    pub fn has_totals_of(&self, other: &Self) -> bool {
+        let get_fields = |row: &Self| {
+            (row.destination, row.ticks, row.packet_bytes, row.flags, row.vector, row.purpose)
+        };
+        get_fields(self) == get_fields(other)
     }
 
     /// Adds `other`, which arrived in the same epoch.

@@ -55,7 +55,7 @@ impl<F: AddressFamily> Senders<F> {
     ) -> Self {
         let EpochContext { epoch, rules, .. } = *context;
         let (mut senders, mut light_rows) = (Self::default(), Vec::new());
-        let count_dropped = |block| partition.count_dropped_records(block);
+        let count_dropped = |block| partition.table.count_dropped_records(block);
         visit_sources(rows, count_dropped, |rows, floors| {
             senders.raised_floors.add_source(floors, rules.get_direct_min_samples());
             light_rows.clear();

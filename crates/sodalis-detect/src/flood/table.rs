@@ -1,25 +1,21 @@
 //! The rows of the flood window for some source blocks, and how they shrink at the memory limit.
 
-use std::hash::BuildHasher;
-
-use foldhash::HashMap;
-use foldhash::fast::FixedState;
-
 use super::classify::Purpose;
 use super::destinations::Surges;
 use super::noise::get_block_shift;
+use super::partition::PARTITION_COUNT;
 use super::row::{FloodRow, FlowKind};
 use crate::address::AddressFamily;
 use crate::scan::noise::SOURCES_PER_BLOCK;
-use crate::settings::Rules;
+use crate::settings::{Rules, Structure};
 
 /// The rows of one host, vector and epoch beyond which rows to one address are folded. The shapes
 /// count fewer flows than this.
 const MAX_UNFOLDED_ROW_COUNT: usize = 256;
 /// The same for the rows of one flow.
 const MIN_UNFOLDED_ROW_COUNT: usize = 16;
-/// Noise that is spread over more blocks of one table is too sparse to raise a floor.
-const MAX_NOISY_BLOCK_COUNT: usize = 1024;
+/// The IPv4 blocks of one table differ modulo this. IPv6 blocks may share a counter, which overstates noise.
+const BLOCK_COUNTER_COUNT: usize = 1024;
 /// The steps of pressure by which the hosts of surging destinations are dropped later than others.
 const SURGE_PRIORITY: u32 = 2;
 
@@ -28,7 +24,7 @@ pub struct FloodTable<F: AddressFamily> {
     /// All rows of the open epoch, and those of earlier ones whose destination surged.
     rows: Vec<FloodRow<F>>,
     /// By block, about how many of the window's records to surging destinations were dropped.
-    pub dropped_records: HashMap<u64, f32>,
+    dropped_records: Vec<f32>,
 }
 
 impl<F: AddressFamily> FloodTable<F> {
@@ -40,6 +36,10 @@ impl<F: AddressFamily> FloodTable<F> {
         }
         crate::scan::sorting::prefetch_line(self.rows.as_ptr_range().end.wrapping_add(4));
         self.rows.push(row);
+    }
+
+    pub fn count_dropped_records(&self, block: u64) -> f32 {
+        self.dropped_records.get(block as usize % BLOCK_COUNTER_COUNT).copied().unwrap_or(0.0)
     }
 
     pub fn count_rows(&self) -> usize {
@@ -73,10 +73,9 @@ impl<F: AddressFamily> FloodTable<F> {
         self.fold_rows(MAX_UNFOLDED_ROW_COUNT);
         self.rows.shrink_to(old_count + old_count / 4);
         let retained_fraction = 1.0 - 1.0 / (2.0 * rules.flood_window_epochs as f32 - 1.0).max(1.0);
-        self.dropped_records.retain(|_, count| {
-            *count *= retained_fraction;
-            *count >= 1.0
-        });
+        self.dropped_records
+            .iter_mut()
+            .for_each(|count| *count = (*count * retained_fraction).floor());
     }
 
     /// Frees memory. Each step of `pressure`, from 1 on, doubles the samples that a host needs to stay,
@@ -88,54 +87,68 @@ impl<F: AddressFamily> FloodTable<F> {
         seed: u64,
         rules: &Rules,
     ) -> (usize, bool) {
-        let get_cutoff = |pressure: u32| 2_f32.powi(pressure as i32 - 1).floor();
-        let cutoffs = [pressure, pressure.saturating_sub(SURGE_PRIORITY)].map(get_cutoff);
-        // The samples of hosts and of sources, by hash. Those that share a counter stay until a later
-        // call, which has another seed.
-        let mut samples = vec![[0_f32; 2]; (2 * self.rows.len()).next_power_of_two().min(1 << 21)];
-        let mut block_samples = [0_f32; MAX_NOISY_BLOCK_COUNT];
-        let (hasher, mask) = (FixedState::with_seed(seed), samples.len() - 1);
+        let cutoffs =
+            [pressure, pressure.saturating_sub(SURGE_PRIORITY)].map(|it| (1_u32 << it.min(20)) / 2);
+        // Hosts that share a counter stay until a later call, which has another seed.
+        let mut host_samples =
+            vec![0_u16; (4 * self.rows.len()).next_power_of_two().clamp(2, 1 << 23)];
+        let mut source_rows =
+            vec![0_u8; host_samples.len().min(BLOCK_COUNTER_COUNT * SOURCES_PER_BLOCK)];
+        let mut block_rows = [0_u32; BLOCK_COUNTER_COUNT];
+        let (host_shift, source_mask) =
+            (u64::BITS - host_samples.len().ilog2(), source_rows.len() - 1);
         let get_indices = |row: &FloodRow<F>| {
-            let [host, source] =
-                [row.get_host(), row.get_source()].map(|it| hasher.hash_one(it) as usize & mask);
-            [
-                host,
-                source,
-                (row.get_host() >> get_block_shift::<F>()) as usize % MAX_NOISY_BLOCK_COUNT,
-            ]
+            let hash = row.get_host().wrapping_mul(seed | 1);
+            let host =
+                ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> host_shift) as usize;
+            let block = (row.get_host() >> get_block_shift::<F>()) as usize % BLOCK_COUNTER_COUNT;
+            [host, row.get_source() as usize & source_mask, block]
         };
         for row in &self.rows {
             let [host, source, block] = get_indices(row);
-            samples[host][0] += row.samples;
-            samples[source][1] += row.samples.min(1.0);
-            block_samples[block] += row.samples.min(1.0);
+            host_samples[host] = host_samples[host].saturating_add((row.samples as u16).max(1));
+            source_rows[source] = source_rows[source].saturating_add(1);
+            block_rows[block] += 1;
         }
-        let (mut dropped_count, mut max_dropped_samples) = (0, 0_f32);
-        self.rows.retain(|row| {
-            let ([host, source, block], is_surging) = (get_indices(row), surges.covers_row(row));
-            let cutoff = cutoffs[usize::from(is_surging)];
-            // The light hosts of a source stay if it has far more of them than its neighbours.
-            let mean = block_samples[block] / SOURCES_PER_BLOCK as f32;
-            let source_cutoff = 2.0 * cutoff + 3.0 * mean + 4.0 * mean.sqrt();
-            let is_dropped =
-                samples[host][0] <= cutoff && (!is_surging || samples[source][1] <= source_cutoff);
-            if is_dropped && is_surging {
-                dropped_count += 1;
-                max_dropped_samples = max_dropped_samples.max(samples[host][0]);
-                let block = row.get_host() >> get_block_shift::<F>();
-                let has_room = self.dropped_records.len() < MAX_NOISY_BLOCK_COUNT;
-                if has_room || self.dropped_records.contains_key(&block) {
-                    *self.dropped_records.entry(block).or_default() += 1.0;
-                }
-            }
-            !is_dropped
+        // The light hosts of a source stay if it has far more of them than its neighbours.
+        let source_cutoffs = block_rows.map(|count| {
+            2 * cutoffs[1] + (3 * count + 64 * count.isqrt()) / SOURCES_PER_BLOCK as u32
         });
+        let (mut retained_count, mut max_dropped_samples) = (0, 0);
+        let (mut dropped_rows, mut last_prefix) = ([0_u32; BLOCK_COUNTER_COUNT], (u64::MAX, false));
+        // No branch depends on a counter, because none could be predicted.
+        for index in 0..self.rows.len() {
+            let row = self.rows[index];
+            if last_prefix.0 != row.get_destination_prefix() {
+                last_prefix = (row.get_destination_prefix(), surges.covers_row(&row));
+            }
+            let ([host, source, block], is_surging) = (get_indices(&row), last_prefix.1);
+            let samples = u32::from(host_samples[host]);
+            let is_dropped = (samples <= cutoffs[usize::from(is_surging)])
+                & (!is_surging | (u32::from(source_rows[source]) <= source_cutoffs[block]));
+            dropped_rows[block] += u32::from(is_dropped & is_surging);
+            max_dropped_samples =
+                max_dropped_samples.max(samples * u32::from(is_dropped & is_surging));
+            self.rows.copy_within(index..=index, retained_count);
+            retained_count += usize::from(!is_dropped);
+        }
+        self.rows.truncate(retained_count);
+        self.dropped_records.resize(BLOCK_COUNTER_COUNT, 0.0);
+        self.dropped_records
+            .iter_mut()
+            .zip(dropped_rows)
+            .for_each(|(sum, count)| *sum += count as f32);
+        let dropped_count = dropped_rows.iter().sum::<u32>() as usize;
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
-        if samples.iter().any(|samples| samples[0] > max_row_count as f32) {
+        if usize::from(source_rows.into_iter().max().unwrap_or(0)) + 1 >= max_row_count {
             self.fold_rows(max_row_count.max(1));
         }
-        self.rows.shrink_to(self.rows.len() * 2);
+        self.rows.shrink_to((2 * retained_count).max(
+            rules.get_budget_bytes(Structure::FloodRows)
+                / size_of::<FloodRow<F>>()
+                / PARTITION_COUNT,
+        ));
         // The shape of these rows depends on the number of their flows.
         let lacks_flows = |row: &FloodRow<F>| {
             row.flow_kind == FlowKind::Folded
@@ -144,7 +157,10 @@ impl<F: AddressFamily> FloodTable<F> {
         };
         let has_lost_flows =
             max_row_count < MAX_UNFOLDED_ROW_COUNT && self.rows.iter().any(lacks_flows);
-        (dropped_count, has_lost_flows || max_dropped_samples >= rules.get_direct_min_samples())
+        (
+            dropped_count,
+            has_lost_flows || max_dropped_samples as f32 >= rules.get_direct_min_samples(),
+        )
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one

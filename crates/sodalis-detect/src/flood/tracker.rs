@@ -30,6 +30,8 @@ use crate::report::output::Output;
 use crate::secret::{NoiseKey, SecretLimit};
 use crate::settings::{Rules, Structure};
 
+/// The observations that are converted and added together.
+const CHUNK_LENGTH: usize = 128;
 /// The memory of one usual rate in a hash table.
 const USUAL_RATE_BYTES: usize = 48;
 
@@ -57,6 +59,8 @@ pub struct FloodTracker<F: AddressFamily> {
 #[derive(Default)]
 struct Shrinker {
     row_count: usize,
+    /// Drawn at the epoch's first row.
+    max_row_count: Option<usize>,
     /// The shrinks of the open epoch. They visit the partitions in turn.
     shrink_count: usize,
     /// See [`super::table::FloodTable::shrink_rows`].
@@ -119,16 +123,25 @@ impl<F: AddressFamily> FloodTracker<F> {
         rules: &Rules,
     ) {
         self.finish_close(rules);
-        let max_row_count = self.draw_row_limit(rules);
-        for observation in observations {
-            let Some(row) = FloodRow::<F>::from_observation(observation, warm_epoch_count, rules)
-                .filter(|row| rules.has_baselines() || plain::is_plain_row(row))
-            else {
-                continue;
-            };
-            self.destinations.add_row(&row, rules);
-            self.partitions[get_partition_index::<F>(row.get_host())].table.add_row(row);
-            self.shrinker.row_count += 1;
+        let max_row_count =
+            self.shrinker.max_row_count.unwrap_or_else(|| self.draw_row_limit(rules));
+        self.shrinker.max_row_count = Some(max_row_count);
+        let mut rows = Vec::with_capacity(CHUNK_LENGTH);
+        for chunk in observations.chunks(CHUNK_LENGTH) {
+            rows.clear();
+            rows.extend(
+                chunk
+                    .iter()
+                    .filter_map(|it| FloodRow::<F>::from_observation(it, warm_epoch_count, rules)),
+            );
+            if !rules.has_baselines() {
+                rows.retain(plain::is_plain_row);
+            }
+            self.destinations.add_rows(&rows, rules);
+            for row in &rows {
+                self.partitions[get_partition_index::<F>(row.get_host())].table.add_row(*row);
+            }
+            self.shrinker.row_count += rows.len();
             while self.shrinker.row_count > max_row_count {
                 self.shrink_next_table(rules);
             }
@@ -168,15 +181,20 @@ impl<F: AddressFamily> FloodTracker<F> {
         shrinker.shrink_count += 1;
     }
 
-    /// Does the work on the rows so far that would otherwise delay the close of `epoch`.
-    pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
-        self.finish_close(rules);
+    /// Once the limit has been reached in an epoch, this leaves its close few rows to sort.
+    fn shrink_all_tables(&mut self, rules: &Rules) {
         if self.shrinker.pressure > 0 {
             // The limit is not the cause of this round, so it does not raise the pressure.
             self.shrinker.round_removed_count = self.shrinker.row_count + 1;
             (0..PARTITION_COUNT).for_each(|_| self.shrink_next_table(rules));
             self.shrinker.round_removed_count += self.draw_row_limit(rules);
         }
+    }
+
+    /// Does the work on the rows so far that would otherwise delay the close of `epoch`.
+    pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
+        self.finish_close(rules);
+        self.shrink_all_tables(rules);
         let surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
         if !surges.by_key.is_empty() {
             let parallelism = self.parallelism.limit_to_elements(self.shrinker.row_count);
@@ -193,6 +211,7 @@ impl<F: AddressFamily> FloodTracker<F> {
     /// dropped at the memory limit.
     pub fn close_epoch(&mut self, epoch: Epoch, rules: &Rules, output: &mut Output) -> usize {
         self.finish_close(rules);
+        self.shrink_all_tables(rules);
         self.skip_to_epoch(epoch, rules);
         let is_held = |last_epoch| rules.is_in_flood_window(last_epoch, epoch);
         self.alerts.retain_epochs(is_held);

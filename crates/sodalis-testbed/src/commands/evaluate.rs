@@ -262,17 +262,26 @@ fn write_classes(
         (format_scan(min_probes), format_scan(min_probes.max(MIN_USED_SPACE_TARGETS)));
     let min_samples =
         policy.flood_min_sampled_packets.unwrap_or(detection.flood_min_sampled_packets);
-    let rate = (u64::from(min_samples) * interval).div_ceil(Timing::default().epoch_seconds);
-    let flood = format!("{} packets/s", rate.max(detection.flood_min_source_packets_per_second));
+    let seconds = Timing::default().epoch_seconds.max(detection.flood_window_seconds.into());
+    let format_flood = |samples: u32, min_rate: u64| {
+        format!("{} packets/s", (u64::from(samples) * interval).div_ceil(seconds).max(min_rate))
+    };
+    let min_rate = detection.flood_min_source_packets_per_second;
+    let (flood, stream) =
+        (format_flood(min_samples, min_rate), format_flood(min_samples, 30 * min_rate));
+    let reflection = match detection.flood_window_seconds.min(detection.flood_baseline_seconds) {
+        0 => flood.clone(),
+        _ => format_flood(min_samples.div_ceil(5).max(2).min(min_samples), min_rate / 50),
+    };
     let classes = [
         ("Scans of unused space", &unused, vec![no_unused_space]),
         ("Scans of used space", &used, vec![no_used_space, no_flags]),
         ("Brute force", &used, vec![no_used_space, no_flags, no_bytes]),
         ("SYN floods", &flood, vec![no_flags]),
         ("ACK, RST and SYN-ACK floods", &flood, vec![no_baselines, no_flags, no_bytes]),
-        ("Amplification", &flood, vec![no_bytes]),
+        ("Amplification", &reflection, vec![no_bytes]),
         ("ICMP and random UDP floods", &flood, vec![]),
-        ("GRE and one-port UDP floods", &flood, vec![no_baselines]),
+        ("GRE and one-port UDP floods", &stream, vec![no_baselines]),
         ("Carpet bombing", &flood, vec![no_baselines]),
     ];
     writeln!(

@@ -176,7 +176,7 @@ fn evaluate_shows_sources_sensitivity_and_faults() {
         "2184534 packets/s",
         "2 TCP records have no flags",
         "Scans of used space          yes, from 16000 packets in 600 s",
-        "SYN floods                   yes, from 1000 packets/s",
+        "SYN floods                   yes, from 167 packets/s",
     ];
     assert!(expected_parts.iter().all(|part| stdout.contains(part)), "{stdout}");
     let epochs: Vec<serde_json::Value> = read_lines(&path.join("epochs.jsonl"));
