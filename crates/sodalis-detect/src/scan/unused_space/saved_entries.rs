@@ -7,6 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
 
 use crate::address::AddressFamily;
+use crate::scan::edit_script::EditScript;
+use crate::scan::partition::get_partition;
 use crate::scan::targets::Target;
 use crate::scan::unused_space::window::Entry;
 
@@ -42,13 +44,97 @@ pub struct SavedEntries<F: AddressFamily> {
     last_epoch: Epoch,
 }
 
+/// The difference between two [`SavedEntries`].
+#[derive(Serialize, Deserialize)]
+pub struct EntryChanges {
+    /// The wrapping increase of each retained entry's age.
+    elapsed_epochs: u32,
+    script: EditScript,
+    inserted: EntryColumns,
+}
+
+/// A list of [`SavedEntry`] with one vector for each field, which compresses far better than whole entries.
+#[derive(Default, Serialize, Deserialize)]
+struct EntryColumns {
+    /// Each host, less the previous one.
+    host_differences: Vec<i64>,
+    ages: Vec<u32>,
+    probe_counts: Vec<u16>,
+    targets: Vec<u64>,
+    provisional_flags: Vec<bool>,
+}
+
+impl EntryColumns {
+    fn from_entries(entries: impl Iterator<Item = SavedEntry>) -> Self {
+        let (mut columns, mut previous_host) = (Self::default(), 0);
+        for entry in entries {
+            columns.host_differences.push(entry.host.wrapping_sub(previous_host).cast_signed());
+            columns.ages.push(entry.age);
+            columns.probe_counts.push(entry.probe_count);
+            columns.targets.push(entry.target);
+            columns.provisional_flags.push(entry.is_provisional);
+            previous_host = entry.host;
+        }
+        columns
+    }
+
+    fn list_entries(&self) -> impl Iterator<Item = SavedEntry> {
+        self.host_differences.iter().enumerate().scan(0_u64, |host, (index, &difference)| {
+            *host = host.wrapping_add_signed(difference);
+            Some(SavedEntry {
+                host: *host,
+                age: *self.ages.get(index)?,
+                probe_count: *self.probe_counts.get(index)?,
+                target: *self.targets.get(index)?,
+                is_provisional: *self.provisional_flags.get(index)?,
+            })
+        })
+    }
+}
+
 impl<F: AddressFamily> SavedEntries<F> {
     pub fn new(partitions: Vec<Arc<Vec<Entry<F>>>>, last_epoch: Epoch) -> Self {
         Self { partitions, last_epoch }
     }
 
+    pub fn compute_changes(&self, old: &Self) -> EntryChanges {
+        let get_key = |entry: &Entry<F>| {
+            (get_partition::<F>(entry.get_host()), entry.get_host(), entry.get_age(self.last_epoch))
+        };
+        let (script, inserted) = EditScript::compare_sequences(
+            old.iter_entries(),
+            self.iter_entries(),
+            get_key,
+            Entry::eq,
+        );
+        EntryChanges {
+            elapsed_epochs: self.last_epoch.0.wrapping_sub(old.last_epoch.0) as u32,
+            script,
+            inserted: EntryColumns::from_entries(
+                Self::new(vec![Arc::new(inserted)], self.last_epoch).list_entries(),
+            ),
+        }
+    }
+
+    pub fn apply_changes(&mut self, changes: &EntryChanges) {
+        let old = self.list_entries().map(|entry| SavedEntry {
+            age: entry.age.wrapping_add(changes.elapsed_epochs),
+            ..entry
+        });
+        let mut entries =
+            Vec::with_capacity(self.iter_entries().count() + changes.inserted.ages.len());
+        changes.script.visit_new_items(old, changes.inserted.list_entries(), |saved| {
+            entries.extend(saved.to_entry(Epoch(0)))
+        });
+        *self = Self::new(vec![Arc::new(entries)], Epoch(0));
+    }
+
+    fn iter_entries(&self) -> impl Iterator<Item = Entry<F>> {
+        self.partitions.iter().flat_map(|entries| entries.iter().copied())
+    }
+
     pub fn list_entries(&self) -> impl Iterator<Item = SavedEntry> {
-        self.partitions.iter().flat_map(|entries| entries.iter()).map(|entry| SavedEntry {
+        self.iter_entries().map(|entry| SavedEntry {
             host: entry.get_host(),
             age: entry.get_age(self.last_epoch),
             probe_count: entry.count_probes() as u16,
