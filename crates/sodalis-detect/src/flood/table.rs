@@ -114,7 +114,9 @@ impl<F: AddressFamily> FloodTable<F> {
         let source_cutoffs = block_rows.map(|count| {
             2 * cutoffs[1] + (3 * count + 64 * count.isqrt()) / SOURCES_PER_BLOCK as u32
         });
-        let (mut retained_count, mut max_dropped_samples) = (0, 0);
+        let min_samples =
+            [rules.get_direct_min_samples(), rules.get_reflector_min_samples()].map(|it| it as u32);
+        let (mut retained_count, mut has_lost_suspect) = (0, false);
         let (mut dropped_rows, mut last_prefix) = ([0_u32; BLOCK_COUNTER_COUNT], (u64::MAX, false));
         // No branch depends on a counter, because none could be predicted.
         for index in 0..self.rows.len() {
@@ -127,8 +129,9 @@ impl<F: AddressFamily> FloodTable<F> {
             let is_dropped = (samples <= cutoffs[usize::from(is_surging)])
                 & (!is_surging | (u32::from(source_rows[source]) <= source_cutoffs[block]));
             dropped_rows[block] += u32::from(is_dropped & is_surging);
-            max_dropped_samples =
-                max_dropped_samples.max(samples * u32::from(is_dropped & is_surging));
+            has_lost_suspect |= is_dropped
+                & is_surging
+                & (samples >= min_samples[usize::from(row.vector.is_reflection())]);
             self.rows.copy_within(index..=index, retained_count);
             retained_count += usize::from(!is_dropped);
         }
@@ -157,10 +160,7 @@ impl<F: AddressFamily> FloodTable<F> {
         };
         let has_lost_flows =
             max_row_count < MAX_UNFOLDED_ROW_COUNT && self.rows.iter().any(lacks_flows);
-        (
-            dropped_count,
-            has_lost_flows || max_dropped_samples as f32 >= rules.get_direct_min_samples(),
-        )
+        (dropped_count, has_lost_flows || has_lost_suspect)
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one

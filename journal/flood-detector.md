@@ -1,0 +1,69 @@
+# The flood detector of 0.4.0
+
+## The problem
+
+The rules of 0.3.0 were tuned on synthetic traffic, and public captures showed them to be wrong in both directions. They voted for
+the sources of 27.7% of the packets of real floods, and for 0.5% of the reflectors of a router-recorded NTP attack, whose median rate is
+17 packets a second. They listed the senders of modelled reconnection storms and flash crowds. Five modules guessed when an exporter
+flushes, because a record's time did not reach the detector.
+
+The captures are from the GitHub repositories StopDDoS/packet-captures and NLADC/dissector, whose authors recorded and labelled them. The
+short ones were looped and scaled to 500,000 packets a second, which overstates each source's rate. CTU-13 scenario 6, by the Stratosphere
+Laboratory, served as ordinary traffic. None of them is in this repository.
+
+## Decisions
+
+**Buckets by the records' own times.** A record adds its packets to the epochs in which they flowed, and only the buckets that changed are
+tested. Baselines learn from a bucket once it is 160 s old. That replaced all inference of flushes.
+
+The first version missed a 10 s flood of a prefix whose ordinary flows were exported once a minute: the flood's bucket lacked the ordinary
+traffic, so it stayed below the baseline. A destination is now also examined if more than usual *arrives* for a bucket of some age. One usual
+value for all ages was not enough at 1 in 1,000.
+
+**Two samples for a reflector, ten for a direct source.** A false rate limit is cheap, and a false block is not. The noise floor allows a host a
+vote with probability q = 3e-7. With all 3.7e9 addresses spoofed at 400 members, the expected false releases in a window are at most
+3.7e9 × C(400, 3) × q³ = 0.001. The floor costs recall where real reflectors are dense: sources with two samples sent 93% of the sampled SYN-ACK
+capture, and 78% get a vote.
+
+**Shapes instead of one threshold.** Each shape has one row of requirements. The alternative, a lower threshold for everything, lists any video bridge.
+
+**Crowds.** Sampling hides the data packets of light legitimate senders. Innocent senders at the same target therefore raise the samples that
+the others need. A per-sender likelihood from the observed mix was considered, but a few large CDNs dominate that estimate.
+
+**Server data counts as one bit.** A ratio of SYN-ACKs to data lets a prober measure a server's traffic, which is why an earlier fix was
+withdrawn. The bit still shows that the member talks to that server.
+
+**Addresses have baselines of their own.** To find the target within a spoofed prefix, a Boyer-Moore majority vote needed only two words. But
+it failed with three targets, and its lead falls with the prefix's ordinary traffic, which a prober could have measured.
+
+## What the modelled surges found
+
+| Surge | First version | Cause and fix |
+| --- | --- | --- |
+| Game servers to a NAT pool | 300 of 300 listed | A shared unknown port counted for the whole /24. It now counts for one address. |
+| Fragmenting VPN clients | Up to 2,000 of 2,000 | Fragments took only the source port of their first fragment, and light clients showed only fragments. |
+| VXLAN | 4 of 4 | Its source ports are random by design. |
+| An overloaded shop | Up to 3 of 200 | 20 SYNs without a data sample are likely among retries. A crowd now needs 40, and no other segment. |
+
+The author of the rules wrote these models, so they do not show how the rules treat surges that nobody thought of.
+
+## Results
+
+| | 0.3.0 | Now |
+| --- | ---: | ---: |
+| Flood packets whose source gets a vote, mean of 12 inputs | 27.7% | 94.0% |
+| Bytes of the recorded attack whose source is released, with exports 20 s apart | 0% | 77.3% |
+| Innocent sources with a vote in the recorded traffic | 0 | 0 |
+
+Some floods that 0.3.0 listed are now taken for legitimate traffic: ACK floods in a few flows, UDP and GRE flows below 3,000 packets a second,
+and fewer than six SYN-ACK senders.
+
+## Speed
+
+| Change | Spoofed flood, ns for each record | Close of typical traffic |
+| --- | ---: | ---: |
+| First version | 182 | 130 to 290 ms |
+| Totals updated once for each run of like records, a shrink without branches or sorting, and no regional totals of small DNS answers | 78 to 94 | 10 ms |
+
+These three changes were measured only together, with the example `close_time`. The last one explains the close: sampling noise made half of all
+regions surge.
