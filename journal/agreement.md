@@ -66,3 +66,7 @@ It caught each of the nine patches in `crates/sodalis-protocol/planted-bugs/`.
 The simulation's `faulty-group` scenario withholds, delays and falsifies one group's messages. In its first 200 seeds, no epoch failed or lacked a healthy member.
 Two seeds exceeded the bound on a gateway's calls, at 404% and 413% of a healthy epoch's: the faulty group answered each poll at once, without the acceptance.
 A gateway now waits out a poll that brings nothing new, which gave 280% and 288%.
+
+With 40 members on three nodes a group, each of the 12 misbehaviors ran once, for four epochs. No epoch failed or lacked a healthy member, and 11 runs had every result within 7.8 s.
+A group that delays each gate message by 1.9 s caused a result after 10.02 s, and made group a send 433% of a healthy epoch's bytes, where the simulation allows 400%.
+So `faulty_one_of_four_groups_fails_no_epoch_of_40_members` fails for that case. This is open. Gates were 256 of the 597 MB, and the rest was not analysed.
