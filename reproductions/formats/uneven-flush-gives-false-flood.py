@@ -1,6 +1,6 @@
 """Single samples of 80,000 packets a second are a flood if one flush is 1.5 s late, or if flushes are 20 ms before or after a whole second.
 
-Either gap ends the series from which the period is measured. With --control, every flush is on time.
+Only the packet threshold applies. With --control, every flush is on time.
 """
 
 import random
@@ -27,7 +27,7 @@ def count_flood_epochs(directory, period, phase, jitter, delay):
         payloads += [(seconds, message) for message in messages + exporter.encode_rows(seconds, 256, FIELDS, rows)]
     member = inputs.create_member(directory)
     inputs.write_export_capture(member / "flows.pcap", payloads)
-    return sum(bool(epoch["hosts"]) for epoch in inputs.run_evaluate(member, inputs.EXACT_THRESHOLD_SETTINGS)[1])
+    return sum(bool(epoch["hosts"]) for epoch in inputs.run_evaluate(member, inputs.EXACT_THRESHOLD_SETTINGS + "\nflood_min_bits_per_second = 0\n")[1])
 
 
 def check_bug(directory):

@@ -293,7 +293,12 @@ impl Decoder {
         let export_seconds = result.as_ref().ok().and_then(|(_, it)| it.export_unix_seconds);
         let export_unix_millis = (export_seconds.filter(|&seconds| seconds != 0))
             .map_or(arrival_unix_millis, |seconds| u64::from(seconds) * 1000);
-        let arrival = Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis };
+        let arrival = Arrival {
+            port,
+            unix_millis: arrival_unix_millis,
+            export_unix_millis,
+            is_in_file: is_file,
+        };
         exporter.admit_records(records, first_index, arrival, &mut self.tables, address_space);
         if let Some(details) = &mut self.batch_details {
             let origin = RecordOrigin {
@@ -345,7 +350,8 @@ impl Decoder {
                 records.push(record);
                 let unix_millis = record.end_unix_millis;
                 let export_unix_millis = received_unix_millis.unwrap_or(unix_millis);
-                let arrival = Arrival { port: 0, unix_millis, export_unix_millis };
+                let arrival =
+                    Arrival { port: 0, unix_millis, export_unix_millis, is_in_file: true };
                 let (index, space) = (records.len() - 1, self.address_space.as_ref());
                 exporter.admit_records(records, index, arrival, &mut self.tables, space);
                 if let Some(details) = &mut self.batch_details {

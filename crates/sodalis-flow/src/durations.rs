@@ -79,7 +79,7 @@ impl DurationTable {
         stated_millis: u32,
         record: &mut FlowRecord,
     ) {
-        let Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis } = arrival;
+        let Arrival { port, unix_millis: arrival_unix_millis, export_unix_millis, .. } = arrival;
         let hash = self.hasher.hash_one((
             (exporter.health.address, port, record.input_interface, record.direction),
             (record.src_addr, record.dst_addr, record.src_port, record.dst_port),

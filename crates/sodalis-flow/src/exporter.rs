@@ -9,7 +9,7 @@ use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
-use crate::record_times::{complete_times, replace_implausible_end};
+use crate::record_times::{complete_times, compute_age_millis, replace_implausible_end};
 use crate::selection::SelectionState;
 use crate::shared_flows::SharedFlowTable;
 use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterSettings, FlowRecord};
@@ -30,6 +30,8 @@ pub(crate) struct Arrival {
     pub unix_millis: u64,
     /// By the exporter's clock, if the export states it.
     pub export_unix_millis: u64,
+    /// A converter may write a file long after its flows.
+    pub is_in_file: bool,
 }
 
 /// The state that relates a record to earlier ones, of all exporters.
@@ -140,8 +142,10 @@ impl Exporter {
         }
         if self.allows_inference {
             for record in &mut records[first_index..] {
-                self.health.counters.records_with_implausible_time +=
-                    u64::from(replace_implausible_end(record, arrival));
+                self.health.counters.records_with_implausible_time += u64::from(
+                    replace_implausible_end(record, arrival)
+                        || !arrival.is_in_file && compute_age_millis(record, arrival).is_none(),
+                );
             }
             self.remove_duplicates(records, first_index, arrival, &mut tables.meters);
             tables.durations.correct_durations(self, arrival, &mut records[first_index..]);

@@ -36,7 +36,7 @@ pub struct ExporterCounters {
     /// Rows of nfdump's CSV whose counters do not establish one interval.
     pub records_with_uncertain_interval: u64,
     pub records_with_implausible_interval: u64,
-    /// Records whose end is before the year 2000, or long after their export.
+    /// Records whose end is before the year 2000, or far from their export.
     pub records_with_implausible_time: u64,
     pub records_without_packets: u64,
     /// Only the rules for UDP need a byte count.

@@ -7,6 +7,16 @@ use crate::{ExporterSettings, FlowRecord};
 const MIN_PLAUSIBLE_UNIX_MILLIS: u64 = 946_684_800_000;
 /// A flow cannot end after its export, but a converted file may have a wrong time zone.
 const MAX_END_LEAD_MILLIS: u64 = 24 * 60 * 60_000;
+/// No usual timeout delays a record for longer. A higher age means that the flow times and the header use
+/// different clocks or time zones, and would hide every flood.
+const MAX_AGE_MILLIS: u64 = 25 * 60_000;
+
+/// Returns the time from the end of `record` to its export, unless that is implausible.
+#[inline(always)]
+pub(crate) fn compute_age_millis(record: &FlowRecord, arrival: Arrival) -> Option<u32> {
+    let age_millis = arrival.export_unix_millis.saturating_sub(record.end_unix_millis);
+    (age_millis <= MAX_AGE_MILLIS).then_some(age_millis as u32)
+}
 
 /// Replaces an implausible end time by the time of export, and returns whether it did.
 #[inline(always)]
@@ -29,8 +39,7 @@ pub(crate) fn complete_times(
     arrival: Arrival,
     settings: &ExporterSettings,
 ) -> bool {
-    let age_millis = arrival.export_unix_millis.saturating_sub(record.end_unix_millis);
-    record.age_millis = age_millis.try_into().unwrap_or(u32::MAX);
+    record.age_millis = compute_age_millis(record, arrival).unwrap_or(0);
     if record.duration_millis.is_some() {
         return false;
     }

@@ -37,11 +37,13 @@ fn age_does_not_depend_on_the_offset_of_the_exporters_clock() {
 }
 
 #[test]
-fn record_that_ends_in_1970_counts_at_its_export() {
-    let mut decoder = TestDecoder::create_for_member();
-    let records = decoder.decode_flow(&[(152, 8, 5000), (153, 8, 7000)]);
-    assert_eq!(get_times(&records[0]), (0, Some(2000)));
-    assert!(decoder.join_warnings().contains("implausible end time"));
+fn record_of_another_clock_than_its_header_counts_at_its_export() {
+    for end_millis in [7000, EXPORT_MILLIS - 3_600_000] {
+        let mut decoder = TestDecoder::create_for_member();
+        let records = decoder.decode_flow(&[(152, 8, end_millis - 2000), (153, 8, end_millis)]);
+        assert_eq!(get_times(&records[0]), (0, Some(2000)));
+        assert!(decoder.join_warnings().contains("implausible end time"));
+    }
 }
 
 #[test]
