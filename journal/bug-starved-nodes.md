@@ -4,7 +4,7 @@
 
 - **Found by** the runs in [overload](overload.md#p8-beside-busy-loops).
 - **Cause:** a round trip between starved voters exceeds `election_timeout_ms`. The leader's lease has then ended before it is confirmed, so nothing is committed, not even a failure.
-- **Test:** `starved_nodes_deliver_each_result_within_30_seconds` in `sodalis-simulation/tests/known_issues.rs`, expected to fail.
+- **Test:** `nodes_miss_the_result_deadline_only_under_severe_starvation` in `sodalis-simulation/tests/limits.rs`, expected to fail.
   `first_epoch_to_close_after_starvation_is_published` in `readiness.rs` passes, for 50, 200 and 2,000 competitors. The scenario `starvation`
   draws the groups, the severity and the duration.
 
