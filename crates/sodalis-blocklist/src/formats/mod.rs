@@ -203,6 +203,15 @@ impl Format {
     }
 }
 
+/// Serializes the items of the iterator that a function returns, without collecting them.
+struct Sequence<F>(F);
+
+impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0())
+    }
+}
+
 /// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, unless there is none.
 fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
     let ports = Vec::from_iter(summary.reflection_ports.iter().map(u16::to_string));
