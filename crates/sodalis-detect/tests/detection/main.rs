@@ -43,4 +43,5 @@ mod surges;
 mod traffic;
 mod used_space;
 mod used_space_reference;
+mod vectors;
 mod window_changes;
