@@ -95,7 +95,6 @@ impl Workload {
             random: StdRng::seed_from_u64(self.seed.rotate_left(32) ^ epoch),
             next_number: epoch * MARKERS_PER_EPOCH,
             member_count,
-            first_octet: 11,
             sightings: self.list_flooders(),
         };
         let at_threshold = create_scan(0, SCAN_THRESHOLD);
@@ -149,9 +148,9 @@ impl Workload {
         let member_count = self.members.len();
         let mut markers = MarkerBuilder {
             random: StdRng::seed_from_u64(self.seed),
-            next_number: 0,
+            // No epoch has so many markers that it reaches these numbers.
+            next_number: MARKERS_PER_EPOCH - 1 - MAX_MEMBER_COUNT as u64,
             member_count,
-            first_octet: 64,
             sightings: Vec::new(),
         };
         let packet_count = (FLOOD_PACKETS_PER_SECOND * self.epoch_ms / 1000) as u32
@@ -188,8 +187,6 @@ struct MarkerBuilder {
     random: StdRng,
     next_number: u64,
     member_count: usize,
-    /// Of the IPv4 addresses.
-    first_octet: u32,
     sightings: Vec<Sighting>,
 }
 
@@ -205,7 +202,7 @@ impl MarkerBuilder {
         let address = if !is_flood && self.random.random_ratio(1, 3) {
             create_ipv6_address(self.next_number)
         } else {
-            create_ipv4_address(self.first_octet, self.next_number)
+            create_ipv4_address(11, self.next_number)
         };
         self.next_number += 1;
         let others = sample(&mut self.random, self.member_count - 1, reporter_count - 1);
