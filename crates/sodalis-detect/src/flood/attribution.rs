@@ -14,6 +14,7 @@ use super::senders::Senders;
 use super::shapes::{MIN_GROWTH, Shape, Verdict, judge_rows};
 use crate::address::AddressFamily;
 use crate::count::classify::FIRST_EPHEMERAL_PORT;
+use crate::scan::row::SaturatingSet;
 
 /// The suspects on whom one innocent sender, and one slow sender, casts doubt. If that covers all
 /// suspects of a group, only the certain ones count.
@@ -289,7 +290,17 @@ fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
     let mut counts = HashMap::<_, (u32, Option<u64>)>::default();
     for Senders { senders, rows, .. } in &*partitions {
         let new_senders = senders.iter().filter(|it| it.is_host && it.growth > MIN_GROWTH);
-        for row in new_senders.flat_map(|sender| &rows[sender.rows.clone()]) {
+        // A tool with random source ports uses every port in time.
+        let has_few_ports = |rows: &&[FloodRow<F>]| {
+            let mut ports = SaturatingSet::default();
+            rows.iter()
+                .filter(|row| row.vector == Vector::Udp)
+                .for_each(|row| _ = ports.insert_value(row.source_port));
+            !ports.is_saturated()
+        };
+        for row in
+            new_senders.map(|sender| &rows[sender.rows.clone()]).filter(has_few_ports).flatten()
+        {
             if let Some(key) = find_key(row) {
                 let (count, last_source) = counts.entry(key).or_default();
                 *count +=

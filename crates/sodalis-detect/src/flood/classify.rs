@@ -73,7 +73,12 @@ pub fn get_packet_bytes(record: &FlowRecord) -> u16 {
 #[inline(always)]
 pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
     if record.is_fragment() && !record.is_icmp() {
-        return Some((Vector::Fragment, Purpose::Amplified));
+        // A tunnel's packets exceed the MTU only by its header.
+        let is_short = (1..MIN_AMPLIFIED_BYTES).contains(&get_packet_bytes(record));
+        return Some((
+            Vector::Fragment,
+            if is_short { Purpose::Datagram } else { Purpose::Amplified },
+        ));
     }
     Some(match (record.protocol?, record.get_icmp_type()) {
         (TCP, _) => classify_tcp(record, record.get_ports()?),

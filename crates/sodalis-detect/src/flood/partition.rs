@@ -58,10 +58,16 @@ impl<F: AddressFamily> Partition<F> {
         let learn_rate = |rates: &mut UsualRates, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
             // Most hosts with a single sample never return. Only a server's are worth an entry, because
-            // two of them could make it a reflector.
-            let is_reply =
-                |row: &FloodRow<F>| matches!(row.purpose, Purpose::Amplified | Purpose::Answer);
-            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0 && !rows.clone().any(is_reply)
+            // two of them could make it a reflector; and those of DNS and NTP clients, whose retries look
+            // like a flood.
+            let needs_entry = |row: &FloodRow<F>| {
+                matches!(
+                    (row.purpose, row.port),
+                    (Purpose::Amplified | Purpose::Answer, _) | (Purpose::Datagram, 53 | 123)
+                )
+            };
+            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0
+                && !rows.clone().any(needs_entry)
             {
                 return;
             }

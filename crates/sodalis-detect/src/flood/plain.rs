@@ -20,7 +20,7 @@ const MAX_SAMPLES_PER_RANDOM_PORT: f32 = 4.0;
 #[inline]
 pub fn is_plain_row<F: AddressFamily>(row: &FloodRow<F>) -> bool {
     match row.vector {
-        Vector::Syn | Vector::Icmp | Vector::IcmpReply => true,
+        Vector::Syn | Vector::Icmp | Vector::IcmpReply | Vector::Fragment => true,
         Vector::Udp | Vector::UdpReflection => {
             row.samples <= MAX_SAMPLES_PER_RANDOM_PORT
                 && ![row.source_port, row.port].into_iter().any(is_session_port)

@@ -11,6 +11,7 @@ use super::destinations::TrafficKey;
 use super::noise::{RaisedFloors, visit_sources};
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
+use super::usual_rates::History;
 use crate::address::AddressFamily;
 
 /// A sender's connections carry data if one in this many of its samples shows that.
@@ -26,6 +27,8 @@ pub struct Sender {
     /// Its rate divided by its usual rate, which is infinite for an unknown sender and 0 for an
     /// allowlisted one.
     pub growth: f32,
+    /// See [`History::is_established`].
+    pub is_established: bool,
     /// Whether its latest traffic belongs to a warm-up, so that its usual rate may lack that.
     pub is_initial: bool,
     pub carries_data: bool,
@@ -75,8 +78,8 @@ impl<F: AddressFamily> Senders<F> {
                 };
                 if samples >= min_samples && floors.is_reached(rows, floors.host) {
                     senders.add_sender(rows, true, |is_initial| match context.is_excluded(host) {
-                        true => f32::INFINITY,
-                        false => partition.host_rates.get_packets(host, is_initial, epoch, rules),
+                        true => History { packets: f32::INFINITY, ..History::default() },
+                        false => partition.host_rates.get_history(host, is_initial, epoch, rules),
                     });
                 } else if !context.is_excluded(host) {
                     light_rows.extend_from_slice(rows);
@@ -86,7 +89,7 @@ impl<F: AddressFamily> Senders<F> {
                 && floors.is_reached(&light_rows, floors.source)
             {
                 senders.add_sender(&light_rows, false, |is_initial| {
-                    partition.source_rates.get_packets(
+                    partition.source_rates.get_history(
                         rows[0].get_source(),
                         is_initial,
                         epoch,
@@ -103,7 +106,7 @@ impl<F: AddressFamily> Senders<F> {
         &mut self,
         rows: &[FloodRow<F>],
         is_host: bool,
-        get_usual_packets: impl Fn(bool) -> f32,
+        get_history: impl Fn(bool) -> History,
     ) {
         let latest_age = rows.iter().map(|row| row.age).min();
         let is_initial = rows.iter().any(|row| row.is_initial() && Some(row.age) == latest_age);
@@ -112,8 +115,32 @@ impl<F: AddressFamily> Senders<F> {
         let rows = &mut self.rows[start..];
         assign_fragments(rows);
         rows.sort_unstable_by_key(FloodRow::get_vector_and_destination);
+        let (history, mix) = (get_history(is_initial), PacketMix::from_rows(rows.iter()));
+        self.senders.push(Sender {
+            rows: start..start + rows.len(),
+            is_host,
+            growth: compute_mean_packets(&*rows) / history.packets,
+            is_established: history.is_established,
+            is_initial,
+            // Its clients keep retrying while their server is down.
+            carries_data: mix.carries_data || (history.is_established && history.has_carried_data),
+            has_mixed_flags: mix.has_mixed_flags,
+        });
+    }
+}
+
+/// What the kinds of a sender's TCP packets show. See the fields of [`Sender`].
+pub struct PacketMix {
+    pub carries_data: bool,
+    has_mixed_flags: bool,
+}
+
+impl PacketMix {
+    pub fn from_rows<'a, F: AddressFamily>(
+        rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
+    ) -> Self {
         let [mut connections, mut syns, mut acks, mut payloads, mut others] = [0.0; 5];
-        for row in &*rows {
+        for row in rows.clone() {
             *match (row.purpose, row.vector) {
                 (Purpose::Connection, _) => &mut connections,
                 (_, Vector::Syn | Vector::SynAck) => &mut syns,
@@ -128,14 +155,10 @@ impl<F: AddressFamily> Senders<F> {
         // A flood of one kind of segment is no data. A connection has handshakes or ACKs as well.
         let data = connections + (payloads + others).min(syns + acks) + payloads.min(others);
         let kind_count = [syns, acks, payloads, others].iter().filter(|&&it| it > 0.0).count();
-        self.senders.push(Sender {
-            rows: start..start + rows.len(),
-            is_host,
-            growth: compute_mean_packets(&*rows) / get_usual_packets(is_initial),
-            is_initial,
-            carries_data: data * MAX_SAMPLES_PER_DATA_SAMPLE >= sum_samples(rows),
+        Self {
+            carries_data: data * MAX_SAMPLES_PER_DATA_SAMPLE >= rows.map(|row| row.samples).sum(),
             has_mixed_flags: connections > 0.0 || kind_count > 1,
-        });
+        }
     }
 }
 
@@ -147,15 +170,19 @@ fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
     if fragment_samples == 0.0 {
         return;
     }
-    let firsts =
-        rows.iter().filter(|it| !is_fragment(it) && it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES);
+    let firsts = rows.iter().filter(|it| {
+        !is_fragment(it) && (it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES || it.vector == Vector::Syn)
+    });
     let first_samples: f32 = firsts.clone().map(|row| row.samples).sum();
     let heaviest = firsts.max_by(|a, b| a.get_volume().bytes.total_cmp(&b.get_volume().bytes));
     if let Some(&first) = heaviest
         && first_samples * MAX_FRAGMENTS_PER_DATAGRAM >= fragment_samples
     {
         for row in rows.iter_mut().filter(|row| is_fragment(row)) {
-            (row.vector, row.purpose) = (first.vector, first.purpose);
+            row.vector = first.vector;
+            // An answer that needs fragments is amplified.
+            row.purpose =
+                if first.purpose == Purpose::Answer { Purpose::Amplified } else { first.purpose };
             (row.source_port, row.port) = (first.source_port, first.port);
         }
     }

@@ -69,7 +69,7 @@ impl Shape {
                 Self::Amplified => (0.02, MIN_GROWTH, 2.0, 1, 0.25),
                 Self::Answers => (0.02, MIN_GROWTH, 10.0, 6, 0.25),
                 Self::Lookups => (100.0, MIN_AMBIGUOUS_GROWTH, 10.0, 1, 2.0),
-                Self::ManyFlows => (1.0, MIN_AMBIGUOUS_GROWTH, 10.0, 1, 0.5),
+                Self::ManyFlows => (1.0, MIN_AMBIGUOUS_GROWTH, 5.0, 1, 0.5),
                 Self::Spray => (1.0, MIN_AMBIGUOUS_GROWTH, 10.0, 1, 1.0),
                 Self::Stream => (30.0, MIN_AMBIGUOUS_GROWTH, 1.0, 6, 1.0),
             };
@@ -136,6 +136,11 @@ impl Flows {
     fn are_many(&self, count: usize) -> bool {
         count >= MANY_FLOWS || (count >= MANY_UNREPEATED_FLOWS && self.unrepeated_fraction >= 0.75)
     }
+}
+
+/// Resolvers accept answers of at most 1,232 bytes, which make packets of at most 1,280.
+fn is_oversized<F: AddressFamily>(row: &FloodRow<F>) -> bool {
+    row.is_fragment() || row.packet_bytes > 1280
 }
 
 /// Returns whether the packets of `rows`, except later fragments, all have about one length.
@@ -245,18 +250,20 @@ pub fn judge_rows<F: AddressFamily>(
     };
     let (packets, min_packets) =
         (compute_mean_packets(rows), requirements.min_rate * rules.flood_min_source_packets);
+    // No growth makes an established sender a suspect for what legitimate senders do in a surge.
+    let is_new = sender.growth > requirements.min_growth
+        && !(sender.is_established && requirements.min_growth == MIN_AMBIGUOUS_GROWTH);
     if samples < min_samples && shape != Shape::Lookups {
         Verdict::Unknown
-    } else if samples >= min_samples
-        && packets >= min_packets
-        && sender.growth > requirements.min_growth
-    {
+    } else if samples >= min_samples && packets >= min_packets && is_new {
         let is_certain = match shape {
             Shape::Stream => packets >= 4.0 * min_packets,
             _ => {
                 samples >= requirements.min_samples_among_innocents * rules.get_direct_min_samples()
                     && !sender.has_mixed_flags
-                    && (shape != Shape::Amplified || has_uniform_length(rows))
+                    && (shape != Shape::Amplified
+                        || has_uniform_length(rows)
+                        || rows.iter().all(is_oversized))
             }
         };
         Verdict::Suspect { shape, is_certain }

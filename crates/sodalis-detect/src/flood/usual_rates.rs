@@ -7,6 +7,7 @@ use sodalis_protocol::Epoch;
 use super::buckets::Span;
 use super::destinations::Surges;
 use super::row::{FloodRow, compute_mean_packets};
+use super::senders::PacketMix;
 use super::shapes::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
@@ -27,6 +28,18 @@ struct UsualRate {
     last_epoch: u32,
     /// Whether all of it is from a warm-up, which may have seen the start of a flood.
     is_provisional: bool,
+    /// Whether its connections have carried data in any epoch.
+    has_carried_data: bool,
+}
+
+/// What the member knows about a sender.
+#[derive(Clone, Copy, Default)]
+pub struct History {
+    /// The usual packets in an epoch, or 0 for an unknown sender.
+    pub packets: f32,
+    /// Whether it has a usual rate, and has been known for a time constant.
+    pub is_established: bool,
+    pub has_carried_data: bool,
 }
 
 impl UsualRate {
@@ -51,11 +64,22 @@ pub struct LearningContext<'a> {
 }
 
 impl UsualRates {
-    /// Returns the usual packets in an epoch of the prefix at `index`, or 0 if it is unknown. If its
-    /// current traffic `is_initial`, what the warm-up has learned does not count.
-    pub fn get_packets(&self, index: u64, is_initial: bool, epoch: Epoch, rules: &Rules) -> f32 {
+    /// Returns the history of the prefix at `index`. If its current traffic `is_initial`, what the warm-up
+    /// has learned does not count.
+    pub fn get_history(
+        &self,
+        index: u64,
+        is_initial: bool,
+        epoch: Epoch,
+        rules: &Rules,
+    ) -> History {
         let rate = self.0.get(&index).filter(|rate| !(is_initial && rate.is_provisional));
-        rate.map_or(0.0, |rate| rate.get_packets(epoch, rules))
+        rate.map_or_else(History::default, |rate| History {
+            packets: rate.get_packets(epoch, rules),
+            is_established: rate.packets > 0.0
+                && (epoch.0 as u32).wrapping_sub(rate.first_epoch) >= rules.baseline_epochs,
+            has_carried_data: rate.has_carried_data,
+        })
     }
 
     /// Raises the rate of the prefix at `index` towards that of its `rows` of the closed epoch, or to
@@ -63,7 +87,7 @@ impl UsualRates {
     pub fn learn_rows<'a, F: AddressFamily>(
         &mut self,
         index: u64,
-        mut rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
+        rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
         LearningContext { epoch, surges, rules, max_count }: LearningContext,
     ) {
         let Some(span) = rows.clone().map(FloodRow::get_span).reduce(Span::extend_to) else {
@@ -73,8 +97,13 @@ impl UsualRates {
             super::evict_lighter_half(&mut self.0, |rate| rate.get_packets(epoch, rules));
         }
         let (packets, now) = (compute_mean_packets(rows.clone()), epoch.0 as u32);
-        let new_rate =
-            UsualRate { packets: 0.0, first_epoch: now, last_epoch: now, is_provisional: true };
+        let new_rate = UsualRate {
+            packets: 0.0,
+            first_epoch: now,
+            last_epoch: now,
+            is_provisional: true,
+            has_carried_data: false,
+        };
         let rate = self.0.entry(index).or_insert(new_rate);
         let probation_epochs = PROBATION_TIME_CONSTANTS.saturating_mul(rules.baseline_epochs);
         let is_surging = |row: &FloodRow<F>| {
@@ -86,13 +115,16 @@ impl UsualRates {
         let weight = if is_initial {
             rate.first_epoch = now.wrapping_sub(probation_epochs);
             1.0
-        } else if now.wrapping_sub(rate.first_epoch) < probation_epochs && rows.any(is_surging) {
+        } else if now.wrapping_sub(rate.first_epoch) < probation_epochs
+            && rows.clone().any(is_surging)
+        {
             0.0
         } else {
             (span.count_epochs() / rules.baseline_epochs as f32).min(1.0)
         };
         let usual_packets = rate.get_packets(epoch, rules);
         rate.packets = usual_packets + weight * (packets - usual_packets).max(0.0);
+        rate.has_carried_data = rate.has_carried_data || PacketMix::from_rows(rows).carries_data;
         rate.last_epoch = now;
     }
 

@@ -179,6 +179,11 @@ fn senders_of_a_fragmented_gre_flood_are_no_reflectors() {
 }
 
 #[test]
+fn senders_of_a_fragmented_tcp_flood_are_no_reflectors() {
+    assert_eq!(list_fragmented_vectors(Vector::Syn), [Vector::Syn]);
+}
+
+#[test]
 fn only_reflected_udp_keeps_its_fragments() {
     assert_eq!(list_fragmented_vectors(Vector::Udp), [Vector::Udp]);
     assert_eq!(list_fragmented_vectors(Vector::Dns), [Vector::Fragment, Vector::Dns]);

@@ -1,7 +1,5 @@
 //! Any large excess is a flood, and its vector decides whether its sources are blocked or rate-limited.
 
-use std::num::NonZeroU32;
-
 use sodalis_flow::protocol::ICMP;
 use sodalis_flow::{FlowRecord, OmittedRecords};
 use sodalis_sketch::{Level, Report, Vector};
