@@ -1,0 +1,155 @@
+//! Black-box tests of the flood rules on modelled surges of legitimate traffic.
+//!
+//! A case is named `CHECK/SURGE/ATTACK/INTERVAL/CACHE/DIRECTIONS`. `SURGE_CASES` selects cases of
+//! the full matrix by a pattern, in which a component is `*` or a list of alternatives:
+//!
+//! ```sh
+//! SURGE_CASES='surge/*/none/100,1000' \
+//!     cargo test -p sodalis-detect --test surges -- --ignored --nocapture
+//! ```
+//!
+//! `expected_failures.txt` lists the cases that are known to fail.
+
+mod catalog;
+mod member;
+mod meter;
+mod traffic;
+
+use rayon::prelude::*;
+
+use catalog::{Attack, Surge, list_attacks, list_surges};
+use member::{
+    Member, SURGE_STARTS, count_sources, describe_votes, find_released_votes, partition_votes,
+};
+use meter::MeterSettings;
+
+const PULSE_SECONDS: f64 = 30.0;
+/// The percentage of an attack's sources that must be found.
+const MIN_RECALL_PERCENT: usize = 90;
+
+/// `ok` or the name of a failure, and a description of the votes.
+type Verdict = (&'static str, String);
+
+/// Checks that no source of `surge` gets a vote.
+fn check_surge(surge: &Surge, meter: MeterSettings) -> Verdict {
+    let create_member = |index| Member::new(index, meter, surge);
+    let votes = create_member(0).collect_votes();
+    let released = find_released_votes(votes.clone(), create_member);
+    let outcome = match (votes.is_empty(), released.is_empty()) {
+        (true, _) => "ok",
+        (false, true) => "voted",
+        (false, false) => "released",
+    };
+    (outcome, format!("votes: {}; released: {}", describe_votes(&votes), describe_votes(&released)))
+}
+
+/// Checks that only the sources of `attack` get votes, if it hits a destination of `surge`.
+fn check_attack(surge: &Surge, attack: &Attack, meter: MeterSettings) -> Verdict {
+    let mut member = Member::new(0, meter, surge);
+    member.add_attack(attack, SURGE_STARTS[0] + 30.0..SURGE_STARTS[0] + 75.0);
+    let (attackers, legitimate) = partition_votes(member.collect_votes());
+    let outcome = match (meets_recall(attack, count_sources(&attackers)), legitimate.is_empty()) {
+        (true, true) => "ok",
+        (true, false) => "voted",
+        (false, true) => "missed",
+        (false, false) => "missed+voted",
+    };
+    (
+        outcome,
+        format!(
+            "attackers: {}; legitimate: {}",
+            describe_votes(&attackers),
+            describe_votes(&legitimate)
+        ),
+    )
+}
+
+/// Checks that one pulse of `attack` at each of three members in turn releases its sources.
+fn check_pulses(surge: &Surge, attack: &Attack, meter: MeterSettings) -> Verdict {
+    let create_member = |index| {
+        let mut member = Member::new(index, meter, surge);
+        let start = SURGE_STARTS[0] + PULSE_SECONDS * index as f64;
+        member.add_attack(attack, start..start + PULSE_SECONDS);
+        member
+    };
+    let (votes, _) = partition_votes(create_member(0).collect_votes());
+    let released = find_released_votes(votes.clone(), create_member);
+    let outcome = if meets_recall(attack, count_sources(&released)) { "ok" } else { "missed" };
+    (outcome, format!("votes: {}; released: {}", describe_votes(&votes), describe_votes(&released)))
+}
+
+fn meets_recall(attack: &Attack, source_count: usize) -> bool {
+    100 * source_count >= MIN_RECALL_PERCENT * attack.source_count
+}
+
+/// Components that `pattern` omits at its end match everything.
+fn matches_pattern(name: &str, pattern: &str) -> bool {
+    name.split('/').zip(pattern.split('/')).all(|(component, alternatives)| {
+        alternatives == "*" || alternatives.split(',').any(|it| it == component)
+    })
+}
+
+fn get_expected_outcome(name: &str) -> &'static str {
+    let lines = include_str!("expected_failures.txt").lines().filter(|line| !line.starts_with('#'));
+    let mut entries = lines.filter_map(|line| line.split_once(' '));
+    entries.find(|(_, pattern)| matches_pattern(name, pattern)).map_or("ok", |(outcome, _)| outcome)
+}
+
+/// Runs the cases that match `pattern`. An expected failure that passes is an error too.
+fn run_cases(pattern: &str) {
+    let (surges, attacks) = (list_surges(), list_attacks());
+    let mut cases = Vec::<(String, Box<dyn Fn() -> Verdict + Sync>)>::new();
+    for surge in &surges {
+        for meter in MeterSettings::list_combinations() {
+            let format_name = |check, attack| format!("{check}/{}/{attack}/{meter}", surge.name);
+            cases.push((format_name("surge", "none"), Box::new(move || check_surge(surge, meter))));
+            for attack in &attacks {
+                cases.push((
+                    format_name("attack", attack.name),
+                    Box::new(move || check_attack(surge, attack, meter)),
+                ));
+                if surge.name == "no_surge" {
+                    cases.push((
+                        format_name("pulses", attack.name),
+                        Box::new(move || check_pulses(surge, attack, meter)),
+                    ));
+                }
+            }
+        }
+    }
+    cases.retain(|(name, _)| matches_pattern(name, pattern));
+    assert!(!cases.is_empty(), "no case matches the pattern {pattern}");
+    let mismatches: Vec<_> = (cases.par_iter().with_max_len(1))
+        .filter_map(|(name, run_check)| {
+            let ((outcome, details), expected) = (run_check(), get_expected_outcome(name));
+            println!("{outcome} {name} {details}");
+            (outcome != expected).then(|| format!("{name}: expected {expected}, got {outcome}"))
+        })
+        .collect();
+    assert!(
+        mismatches.is_empty(),
+        "outcomes differ from expected_failures.txt:\n{}",
+        mismatches.join("\n")
+    );
+}
+
+#[test]
+fn legitimate_sources_get_no_vote() {
+    run_cases("surge/*/none/1000/10-5");
+}
+
+#[test]
+fn only_attack_sources_get_votes_during_a_surge() {
+    run_cases("attack/no_surge,flash_crowd,game_server_peak,resolver_cold_start/*/1000/10-5/in");
+}
+
+#[test]
+fn pulses_that_move_between_members_are_released() {
+    run_cases("pulses/no_surge/*/1000/60-15/in");
+}
+
+#[test]
+#[ignore = "takes hours of CPU time unless SURGE_CASES selects a part"]
+fn full_matrix_has_the_expected_outcomes() {
+    run_cases(&std::env::var("SURGE_CASES").unwrap_or("*".to_owned()));
+}
