@@ -27,6 +27,7 @@ const OTHER_HOSTS: Hosts = Block([77, 0, 128, 0], 1024);
 /// The first address of a remote provider's servers.
 const PROVIDER: [u8; 4] = [86, 1, 2, 10];
 
+#[derive(Clone)]
 pub struct Surge {
     pub name: &'static str,
     /// The load before and after the surge, as a fraction of the peak.
@@ -36,6 +37,14 @@ pub struct Surge {
 }
 
 impl Surge {
+    /// Returns the surge as listed, and with five times the peak over the same baseline.
+    pub fn list_sizes(self) -> [(&'static str, Self); 2] {
+        let mut large = self.clone();
+        large.peak.amount *= 5.0;
+        large.baseline_fraction /= 5.0;
+        [("x1", self), ("x5", large)]
+    }
+
     /// Returns the workload outside the surge, in which connections succeed.
     pub fn get_ordinary_workload(&self) -> Workload {
         let pattern = match self.peak.pattern.clone() {

@@ -1,10 +1,10 @@
 //! Black-box tests of the flood rules on modelled surges of legitimate traffic.
 //!
-//! A case is named `CHECK/SURGE/ATTACK/INTERVAL/CACHE/DIRECTIONS`. `SURGE_CASES` selects cases of
+//! A case is named `CHECK/SURGE/SIZE/ATTACK/INTERVAL/CACHE/DIRECTIONS`. `SURGE_CASES` selects cases of
 //! the full matrix by a pattern, in which a component is `*` or a list of alternatives:
 //!
 //! ```sh
-//! SURGE_CASES='surge/*/none/100,1000' \
+//! SURGE_CASES='surge/*/x1/none/100,1000' \
 //!     cargo test -p sodalis-detect --test surges -- --ignored --nocapture
 //! ```
 //!
@@ -97,18 +97,20 @@ fn get_expected_outcome(name: &str) -> &'static str {
 
 /// Runs the cases that match `pattern`. An expected failure that passes is an error too.
 fn run_cases(pattern: &str) {
-    let (surges, attacks) = (list_surges(), list_attacks());
+    let surges = Vec::from_iter(list_surges().into_iter().flat_map(Surge::list_sizes));
+    let attacks = list_attacks();
     let mut cases = Vec::<(String, Box<dyn Fn() -> Verdict + Sync>)>::new();
-    for surge in &surges {
+    for (size, surge) in &surges {
         for meter in MeterSettings::list_combinations() {
-            let format_name = |check, attack| format!("{check}/{}/{attack}/{meter}", surge.name);
+            let format_name =
+                |check, attack| format!("{check}/{}/{size}/{attack}/{meter}", surge.name);
             cases.push((format_name("surge", "none"), Box::new(move || check_surge(surge, meter))));
             for attack in &attacks {
                 cases.push((
                     format_name("attack", attack.name),
                     Box::new(move || check_attack(surge, attack, meter)),
                 ));
-                if surge.name == "no_surge" {
+                if (surge.name, *size) == ("no_surge", "x1") {
                     cases.push((
                         format_name("pulses", attack.name),
                         Box::new(move || check_pulses(surge, attack, meter)),
@@ -135,17 +137,17 @@ fn run_cases(pattern: &str) {
 
 #[test]
 fn legitimate_sources_get_no_vote() {
-    run_cases("surge/*/none/1000/10-5");
+    run_cases("surge/*/*/none/1000/10-5");
 }
 
 #[test]
 fn only_attack_sources_get_votes_during_a_surge() {
-    run_cases("attack/no_surge,flash_crowd,game_server_peak,resolver_cold_start/*/1000/10-5/in");
+    run_cases("attack/no_surge,flash_crowd,game_server_peak,resolver_cold_start/x1/*/1000/10-5/in");
 }
 
 #[test]
 fn pulses_that_move_between_members_are_released() {
-    run_cases("pulses/no_surge/*/1000/60-15/in");
+    run_cases("pulses/no_surge/x1/*/1000/60-15/in");
 }
 
 #[test]

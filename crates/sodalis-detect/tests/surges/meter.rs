@@ -161,6 +161,16 @@ impl Meter {
         }
     }
 
+    /// Skips `packet_count` packets and returns true, unless one of them is sampled.
+    pub fn skip_packets(&mut self, packet_count: u64) -> bool {
+        self.skip_count.checked_sub(packet_count).map(|rest| self.skip_count = rest).is_some()
+    }
+
+    /// Discards the position of the next sample, which a failed [`Self::skip_packets`] has biased.
+    pub fn restart_sampling(&mut self) {
+        self.skip_count = self.draw_skip_count();
+    }
+
     /// Draws from the geometric distribution, so that packets are sampled independently.
     fn draw_skip_count(&mut self) -> u64 {
         match self.settings.sampling_interval {

@@ -79,6 +79,22 @@ pub enum Pattern {
     Stream { protocol: u8, inbound: (f64, Sizes), outbound: (f64, Sizes) },
 }
 
+impl Pattern {
+    /// Returns an upper bound on the packets of one unit, so that unsampled units can be skipped.
+    fn get_max_packet_count(&self) -> u64 {
+        match self {
+            Self::Inbound(Outcome::Completed(count))
+            | Self::Outbound(Outcome::Completed(count)) => 20 + 2 * count,
+            Self::Inbound(_) | Self::Outbound(_) => 24,
+            Self::Segment(_) => 1,
+            Self::Exchange { inbound, .. } => {
+                1 + u64::from(inbound.end().div_ceil(MTU - IP_HEADER_SIZE))
+            }
+            Self::Stream { .. } => u64::MAX,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Workload {
     pub remote: Endpoints,
@@ -111,38 +127,46 @@ impl Link {
             Pattern::Stream { .. } => workload.amount * scale,
             _ => workload.amount * scale * (period.end - period.start),
         };
+        let max_packet_count = workload.pattern.get_max_packet_count();
         for _ in 0..count.round() as u64 {
-            let [remote, local] = [&workload.remote, &workload.local].map(|(hosts, ports)| {
-                (hosts.draw_address(&mut self.random), self.random.random_range(ports.clone()))
-            });
-            let key = FlowKey { protocol: TCP, remote, local, is_outbound: false };
-            let start = period.start + ramp_seconds * self.random.random::<f64>();
-            let time = self.random.random_range(period.clone());
-            match workload.pattern.clone() {
-                Pattern::Stream { protocol, inbound, outbound } => {
-                    let key = FlowKey { protocol, ..key };
-                    self.send_stream(key, inbound, start..period.end);
-                    self.send_stream(key.reverse_direction(), outbound, start..period.end);
-                }
-                _ if time < start => {}
-                Pattern::Inbound(outcome) => self.send_connection(key, time, outcome),
-                Pattern::Outbound(outcome) => {
-                    self.send_connection(key.reverse_direction(), time, outcome)
-                }
-                Pattern::Segment(flags) => {
-                    self.meter.add_flow(key, [Burst::from_packet(time, 40, flags)])
-                }
-                Pattern::Exchange { inbound, outbound_size } => {
-                    let (key, size) =
-                        (FlowKey { protocol: UDP, ..key }, self.random.random_range(inbound));
-                    self.send_datagrams(key, &[Burst::from_packet(time, size, 0)]);
-                    if outbound_size > 0 {
-                        let time = if is_from_client(key) { time } else { time - 0.03 };
-                        self.send_datagrams(
-                            key.reverse_direction(),
-                            &[Burst::from_packet(time, outbound_size, 0)],
-                        );
-                    }
+            if !self.meter.skip_packets(max_packet_count) {
+                self.send_unit(workload, &period, ramp_seconds);
+                self.meter.restart_sampling();
+            }
+        }
+    }
+
+    fn send_unit(&mut self, workload: &Workload, period: &Range<f64>, ramp_seconds: f64) {
+        let [remote, local] = [&workload.remote, &workload.local].map(|(hosts, ports)| {
+            (hosts.draw_address(&mut self.random), self.random.random_range(ports.clone()))
+        });
+        let key = FlowKey { protocol: TCP, remote, local, is_outbound: false };
+        let start = period.start + ramp_seconds * self.random.random::<f64>();
+        let time = self.random.random_range(period.clone());
+        match workload.pattern.clone() {
+            Pattern::Stream { protocol, inbound, outbound } => {
+                let key = FlowKey { protocol, ..key };
+                self.send_stream(key, inbound, start..period.end);
+                self.send_stream(key.reverse_direction(), outbound, start..period.end);
+            }
+            _ if time < start => {}
+            Pattern::Inbound(outcome) => self.send_connection(key, time, outcome),
+            Pattern::Outbound(outcome) => {
+                self.send_connection(key.reverse_direction(), time, outcome)
+            }
+            Pattern::Segment(flags) => {
+                self.meter.add_flow(key, [Burst::from_packet(time, 40, flags)])
+            }
+            Pattern::Exchange { inbound, outbound_size } => {
+                let (key, size) =
+                    (FlowKey { protocol: UDP, ..key }, self.random.random_range(inbound));
+                self.send_datagrams(key, &[Burst::from_packet(time, size, 0)]);
+                if outbound_size > 0 {
+                    let time = if is_from_client(key) { time } else { time - 0.03 };
+                    self.send_datagrams(
+                        key.reverse_direction(),
+                        &[Burst::from_packet(time, outbound_size, 0)],
+                    );
                 }
             }
         }
