@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use sodalis_flow::protocol::{ICMP, TCP, UDP};
 
-use crate::meter::{ACK, SYN};
+use crate::meter::{ACK, RST, SYN};
 use crate::traffic::Hosts::{self, Block, Consumers, Scattered, Zipf};
 use crate::traffic::Outcome::{Completed, KeptOpen, Overloaded, Refused, Unanswered};
 use crate::traffic::Pattern::{self, Exchange, Inbound, Outbound, Segment, Stream};
@@ -464,6 +464,58 @@ pub fn list_surges() -> Vec<Surge> {
                 (SERVER, 0..=0),
                 20,
                 Stream { protocol: GRE, inbound: (10_000.0, 300..=1476), outbound: (0.0, 0..=0) },
+            ),
+        },
+        // The same, from one /24 that serves all of the provider's customers.
+        Surge {
+            name: "shared_gre_diversion",
+            baseline_fraction: 0.0,
+            ramp_seconds: 0.0,
+            peak: create_workload(
+                (Block(PROVIDER, 240), 0..=0),
+                (SERVER, 0..=0),
+                4,
+                Stream { protocol: GRE, inbound: (50_000.0, 300..=1476), outbound: (0.0, 0..=0) },
+            ),
+        },
+        // Players join a host that had no traffic before.
+        Surge {
+            name: "new_game_server",
+            baseline_fraction: 0.0,
+            ramp_seconds: 5.0,
+            peak: create_workload(
+                (Consumers, UNPRIVILEGED),
+                (SERVER, 27015..=27114),
+                2_000,
+                Stream { protocol: UDP, inbound: (128.0, 80..=200), outbound: (128.0, 200..=900) },
+            ),
+        },
+        // One host downloads at 2 Gbit/s over QUIC.
+        Surge {
+            name: "quic_download",
+            baseline_fraction: 0.0,
+            ramp_seconds: 0.0,
+            peak: create_workload(
+                (Block(PROVIDER, 4), 443..=443),
+                (SERVER, EPHEMERAL),
+                8,
+                Stream {
+                    protocol: UDP,
+                    inbound: (23_000.0, 1378..=1378),
+                    outbound: (2_300.0, 60..=80),
+                },
+            ),
+        },
+        // A restarted load balancer resets the subscribers' idle connections.
+        Surge {
+            name: "mass_reset",
+            baseline_fraction: 0.0,
+            ramp_seconds: 0.0,
+            peak: create_workload(
+                (Block(PROVIDER, 16), 443..=443),
+                (NAT_POOL, UNPRIVILEGED),
+                4_000,
+                Segment(RST),
             ),
         },
         // A resolver restarts with an empty cache.

@@ -1,7 +1,7 @@
 //! Black-box tests of the flood rules on modelled surges of legitimate traffic.
 //!
-//! A case is named `CHECK/SURGE/SIZE/ATTACK/INTERVAL/CACHE/DIRECTIONS`. `SURGE_CASES` selects cases of
-//! the full matrix by a pattern, in which a component is `*` or a list of alternatives:
+//! A case is named `CHECK/SURGE/SIZE/ATTACK/INTERVAL/CACHE/DIRECTIONS`. `SURGE_CASES` selects
+//! cases by a pattern, in which a component is `*` or a list of alternatives:
 //!
 //! ```sh
 //! SURGE_CASES='surge/*/x1/none/100,1000' \
@@ -23,6 +23,15 @@ use member::{
 };
 use meter::MeterSettings;
 
+/// It omits most combinations of low sampling intervals with attacks or `x5`, which are slow.
+const FULL_MATRIX: [&str; 6] = [
+    "surge/*/x1",
+    "surge/*/x5/none/100,1000,4096",
+    "attack/*/x1/*/1000,4096",
+    "attack/*/x1/*/100/10-5",
+    "attack/no_surge/x1/*/1/10-5/in",
+    "pulses/no_surge/x1/*/*/*/in",
+];
 const PULSE_SECONDS: f64 = 30.0;
 /// The percentage of an attack's sources that must be found.
 const MIN_RECALL_PERCENT: usize = 90;
@@ -89,14 +98,15 @@ fn matches_pattern(name: &str, pattern: &str) -> bool {
     })
 }
 
-fn get_expected_outcome(name: &str) -> &'static str {
-    let lines = include_str!("expected_failures.txt").lines().filter(|line| !line.starts_with('#'));
-    let mut entries = lines.filter_map(|line| line.split_once(' '));
-    entries.find(|(_, pattern)| matches_pattern(name, pattern)).map_or("ok", |(outcome, _)| outcome)
+/// Returns the entries of `expected_failures.txt`: patterns for `OUTCOME/CASE`.
+fn list_expected_failures() -> impl Iterator<Item = &'static str> {
+    include_str!("expected_failures.txt")
+        .lines()
+        .filter(|line| !line.is_empty() && !line.starts_with('#'))
 }
 
-/// Runs the cases that match `pattern`. An expected failure that passes is an error too.
-fn run_cases(pattern: &str) {
+/// Runs the cases that match one of `patterns`, and returns the failures, which must be expected.
+fn run_cases(patterns: &[&str]) -> Vec<String> {
     let surges = Vec::from_iter(list_surges().into_iter().flat_map(Surge::list_sizes));
     let attacks = list_attacks();
     let mut cases = Vec::<(String, Box<dyn Fn() -> Verdict + Sync>)>::new();
@@ -119,39 +129,45 @@ fn run_cases(pattern: &str) {
             }
         }
     }
-    cases.retain(|(name, _)| matches_pattern(name, pattern));
-    assert!(!cases.is_empty(), "no case matches the pattern {pattern}");
-    let mismatches: Vec<_> = (cases.par_iter().with_max_len(1))
+    cases.retain(|(name, _)| patterns.iter().any(|pattern| matches_pattern(name, pattern)));
+    assert!(!cases.is_empty(), "no case matches the patterns {patterns:?}");
+    let failures: Vec<_> = (cases.par_iter().with_max_len(1))
         .filter_map(|(name, run_check)| {
-            let ((outcome, details), expected) = (run_check(), get_expected_outcome(name));
+            let (outcome, details) = run_check();
             println!("{outcome} {name} {details}");
-            (outcome != expected).then(|| format!("{name}: expected {expected}, got {outcome}"))
+            (outcome != "ok").then(|| format!("{outcome}/{name}"))
         })
         .collect();
-    assert!(
-        mismatches.is_empty(),
-        "outcomes differ from expected_failures.txt:\n{}",
-        mismatches.join("\n")
-    );
+    let is_expected = |name: &str| list_expected_failures().any(|it| matches_pattern(name, it));
+    let unexpected = Vec::from_iter(failures.iter().filter(|name| !is_expected(name)));
+    assert!(unexpected.is_empty(), "not in expected_failures.txt: {unexpected:#?}");
+    failures
 }
 
 #[test]
 fn legitimate_sources_get_no_vote() {
-    run_cases("surge/*/*/none/1000/10-5");
+    run_cases(&["surge/*/*/none/1000/10-5", "surge/*/x1/none/4096/60-60,sflow/in"]);
 }
 
 #[test]
 fn only_attack_sources_get_votes_during_a_surge() {
-    run_cases("attack/no_surge,flash_crowd,game_server_peak,resolver_cold_start/x1/*/1000/10-5/in");
+    run_cases(&["attack/*/x1/*/1000/10-5/in"]);
 }
 
 #[test]
 fn pulses_that_move_between_members_are_released() {
-    run_cases("pulses/no_surge/x1/*/1000/60-15/in");
+    run_cases(&["pulses/no_surge/x1/*/1000/*/in"]);
 }
 
 #[test]
-#[ignore = "takes hours of CPU time unless SURGE_CASES selects a part"]
-fn full_matrix_has_the_expected_outcomes() {
-    run_cases(&std::env::var("SURGE_CASES").unwrap_or("*".to_owned()));
+#[ignore = "takes about 25 minutes of CPU time unless SURGE_CASES selects other cases"]
+fn full_matrix_has_the_expected_failures() {
+    if let Ok(pattern) = std::env::var("SURGE_CASES") {
+        run_cases(&[&pattern]);
+        return;
+    }
+    let failures = run_cases(&FULL_MATRIX);
+    let has_failure = |pattern: &str| failures.iter().any(|name| matches_pattern(name, pattern));
+    let obsolete = Vec::from_iter(list_expected_failures().filter(|it| !has_failure(it)));
+    assert!(obsolete.is_empty(), "remove from expected_failures.txt: {obsolete:#?}");
 }

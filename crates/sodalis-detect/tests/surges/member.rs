@@ -30,7 +30,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// Members have the same remote hosts, but their connections and samples are independent.
+    /// Each member draws its own connections and samples, from the same populations of hosts.
     pub fn new(index: usize, meter: MeterSettings, surge: &Surge) -> Self {
         let mut link = Link::new(meter, index as u64);
         let whole_period = 0.0..TOTAL_SECONDS as f64;
