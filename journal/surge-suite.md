@@ -1,0 +1,112 @@
+# A black-box suite of legitimate surges
+
+## Problem
+
+The flood rules were tested on traffic that their author had modelled. `crates/sodalis-detect/tests/surges` was written
+without reading the rules, their tests or their documentation. It has 42 kinds of legitimate surge and five attacks.
+All of its traffic is synthetic and model-labelled, so its counts are not the error rates of a real network.
+
+```sh
+cargo test -p sodalis-detect --test surges                            # a subset
+cargo test -p sodalis-detect --test surges -- --ignored --nocapture   # the matrix: 6 minutes on 4 CPUs
+```
+
+## Sources
+
+These reports were read as search excerpts. They suggested the kinds of traffic; the rates and packet sizes are estimates.
+
+| Report | Kinds |
+| --- | --- |
+| FastNetMon issues [619](https://github.com/pavel-odintsov/fastnetmon/issues/619), [1026](https://github.com/pavel-odintsov/fastnetmon/issues/1026) and [566](https://github.com/pavel-odintsov/fastnetmon/issues/566): speed tests and downloads cause bans | Bulk TCP |
+| [Flowtriq](https://flowtriq.com/blog/false-positives-ddos-detection), a vendor, on sales, and [on game servers](https://flowtriq.com/problems/false-positives) | Flash crowds, games |
+| [OVH roadmap issue 177](https://github.com/ovh/infrastructure-roadmap/issues/177): mitigation drops a CDN's proxies | CDN origins |
+| [Fortinet](https://community.fortinet.com/t5/FortiGate/Technical-Tip-Caution-regarding-udp-flood-Anomaly-for-DoS/ta-p/410215): its UDP flood rule affects DNS, voice and meetings | Resolvers, voice |
+| [ts3video issue 51](https://github.com/mfreiholz/ts3video/issues/51): a filter blocks a video server | Conferences, relays |
+| [A Sophos forum thread](https://community.sophos.com/products/unified-threat-management/f/network-protection-firewall-nat-qos-ips/41626/google-udp-flood-action/322700): YouTube counts as a UDP flood | QUIC |
+| [anet issue 46](https://github.com/ZeroTworu/anet/issues/46) and [wireguard-install pull request 587](https://github.com/angristan/wireguard-install/pull/587): providers' filters disturb VPNs | Tunnels |
+| [The NTP Pool's load in December 2016](https://community.ntppool.org/t/recent-ntp-pool-traffic-increase/18) | NTP |
+| [NS1](https://ns1.com/blog/not-every-dns-traffic-spike-is-a-ddos-attack): DNS peaks that are mistaken for attacks | Authoritative DNS |
+| [Teleport issue 6889](https://github.com/gravitational/teleport/issues/6889) and [Mattermost pull request 10960](https://github.com/mattermost/mattermost-webapp/pull/10960), which involve no detector | Reconnections |
+| [AlphaReign scraper issue 27](https://github.com/AlphaReign/scraper/issues/27): DHT traffic counts as a scan | BitTorrent |
+
+The crawler, GRE, syslog, video contribution, iperf3, reset and echo kinds have no source.
+
+## Method
+
+Connections and streams become packets, which pass independent random sampling and a flow cache. Each record counts in
+the epoch of its export. The 30 meters combine sampling intervals of 1, 100, 1,000 and 4,096; active and inactive timeouts of
+10 and 5 s, 60 and 15 s, or 60 and 60 s, or single samples; and inbound records alone or both directions.
+
+A surge lasts 90 s, after 613 s of ordinary traffic. Size `x5` has five times the peak of `x1`, over the same baseline.
+
+- **Surge:** no source may get a vote. If one does, two more members see the surge 4.5 and 13 s later. A /24 counts as
+  released if all three vote for it in one epoch. That is a worst case for an event that concerns one server.
+- **Attack:** 200,000 datagrams a second hit a destination of the surge for 45 s, from 40 bots or 100 reflectors. At least 90%
+  of them must get a vote, and no other source.
+- **Pulses:** the attack hits three members in turn, for 30 s each. At least 90% of its sources must be released.
+
+## Matrix
+
+With the rules of commit 75549ee8, 731 of 6,272 cases fail.
+[`expected_failures.txt`](../crates/sodalis-detect/tests/surges/expected_failures.txt) names their meters, and says for
+each group whether its records equal an attacker's.
+
+| Surge | x1: votes / released, of 30 | x5: votes / released, of 24 | Attacks: missed / legitimate votes, of 90 |
+| --- | --- | --- | --- |
+| `flash_crowd` | 0 | 0 | 8 / 0 |
+| `overloaded_flash_crowd` | 0 | 0 | 8 / 0 |
+| `inbound_reconnection` | 0 | 0 | 8 / 0 |
+| `inbound_refused_retries` | 0 | 23 / 15 | 8 / 4 |
+| `inbound_unanswered_retries` | 0 | 24 / 24 | 8 / 14 |
+| `cdn_cache_purge` | 0 | 0 | 8 / 0 |
+| `cdn_origin_outage` | 0 | 20 / 20 | 6 / 1 |
+| `software_release` | 0 | 0 | 2 / 0 |
+| `game_server_peak` | 0 | 1 / 0 | 0 |
+| `voice_trunk_peak` | 3 / 0 | 11 / 8 | 4 / 0 |
+| `voice_trunk_failover` | 15 / 15 | 12 / 12 | 2 / 45 |
+| `video_conference` | 0 | 1 / 0 | 0 |
+| `turn_relay` | 0 | 1 / 0 | 0 |
+| `bittorrent_tracker` | 0 | 4 / 4 | 0 / 1 |
+| `remote_access_vpn` | 0 | 2 / 2 | 0 |
+| `gre_diversion` | 30 / 0 | 24 / 0 | 0 / 90 |
+| `shared_gre_diversion` | 19 / 0 | 24 / 24 | 0 / 55 |
+| `new_game_server` | 0 | 4 / 3 | 0 |
+| `mass_reset` | 0 | 24 / 17 | 0 / 4 |
+| `resolver_cold_start` | 0 | 0 | 18 / 0 |
+| `validating_resolver_cold_start` | 0 | 0 | 18 / 0 |
+| `dns_forwarder_cold_start` | 0 | 2 / 0 | 0 |
+| `authoritative_retry_storm` | 0 | 23 / 23 | 0 / 14 |
+| `ntp_pool_peak` | 0 | 8 / 8 | 0 |
+| `video_contribution` | 22 / 0 | 24 / 0 | 0 / 71 |
+| `udp_throughput_test` | 0 | 0 | 0 / 5 |
+
+These pass every case: `no_surge`, `outbound_reconnection`, `outbound_reconnection_nat`, `outbound_refused_retries`,
+`web_crawler`, `speed_test`, `backup_upload`, `game_launch_nat`, `bittorrent_download`, `fragmenting_wireguard`,
+`fragmenting_ipsec`, `quic_download`, `ntp_after_power_outage`, `quic_live_event`, `quic_flash_crowd`, `syslog_burst`,
+`latency_probes`.
+
+Without a surge, these numbers of cases pass:
+
+| Attack | Unsampled, 45 s | Pulses, 1 | Pulses, 100 | Pulses, 1,000 | Pulses, 4,096 |
+| --- | --- | --- | --- | --- | --- |
+| `syn_flood` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
+| `ack_flood` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 0 of 4 |
+| `udp_flood` | 0 of 1 | 0 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
+| `dns_reflection` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
+| `ntp_reflection` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
+
+## What was tried
+
+- The first version had only size `x1`, at which 5 of 38 kinds got votes. Size `x5` was added because a small surge may
+  pass only by staying below a threshold. Most of the released kinds appear only there.
+- Unsampled attacks were left out at first, because they take millions of records. Adding them showed that an unsampled
+  feed missed a UDP flood which every sampled feed found.
+- Generating every connection ran 493 attack cases in 70 s. Skipping those without a sample ran 780 in 18 s.
+- The expected failures are patterns, because outcomes near a threshold change with the random samples. A pattern can
+  therefore also cover cases that pass today.
+
+## Not covered
+
+Each case has one seed, one exporter and only IPv4. Records enter the detector directly, without a decoder, and releases
+are computed from votes, without a cluster. Attacks cause no loss and draw no replies. The members draw different peers
+for `gre_diversion` and `video_contribution`, so those two are hardly ever released; `shared_gre_diversion` has common peers.
