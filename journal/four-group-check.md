@@ -33,6 +33,9 @@ In most of the results that took over 3 s, the next fault began while the epoch 
 took 0.4 to 2.9 s. In the two slowest, gateways had missed their first upload slot. They then still waited 0.5 s for the silent primary
 before they uploaded to the spare.
 
+A run with the default sketch and epochs of 10 s had 10 such faults, and shared its four cores with a test suite. Of its 19 epochs, 18 were published
+exactly. One was withheld, because five gateways had not built their sketches within either upload slot. That run has not been repeated on idle cores.
+
 ## What the first runs found
 
 - **Health did not include the fence.** A restarted group passed `/healthz` after 0.6 s, the checker stopped the next one, and 2 of 25 epochs

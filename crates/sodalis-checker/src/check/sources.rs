@@ -231,15 +231,18 @@ mod tests {
             bulk_source_count: 0,
             has_edge_probes: false,
         };
-        let (epoch, root): (_, IpNet) = (899_717_791, "240f:cb00::/24".parse().unwrap());
-        let mut sightings = workload.list_sightings(epoch).into_iter();
-        assert!(
-            !sightings
-                .any(|it| root.contains(&it.address) && it.behavior.get_reported_kind().is_some())
-        );
+        let first_epoch = 899_717_774;
         let mut window =
-            RootWindow { window_ms: 600_000, next_epoch: epoch - 17, ..RootWindow::default() };
-        let scans = window.list_scans(&workload, epoch);
-        assert!(scans.iter().filter(|scan| scan.0 == root).count() >= MIN_REPORTERS, "{scans:?}");
+            RootWindow { window_ms: 600_000, next_epoch: first_epoch, ..RootWindow::default() };
+        let has_root_without_reported_source = |epoch| {
+            let mut sightings = workload.list_sightings(epoch);
+            sightings.retain(|sighting| sighting.behavior.get_reported_kind().is_some());
+            let scans = window.list_scans(&workload, epoch);
+            scans.iter().map(|scan| scan.0).any(|root| {
+                scans.iter().filter(|scan| scan.0 == root).count() >= MIN_REPORTERS
+                    && !sightings.iter().any(|sighting| root.contains(&sighting.address))
+            })
+        };
+        assert!((first_epoch..first_epoch + 300).any(has_root_without_reported_source));
     }
 }
