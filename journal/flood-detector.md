@@ -45,7 +45,12 @@ it failed with three targets, and its lead falls with the prefix's ordinary traf
 | VXLAN | 4 of 4 | Its source ports are random by design. |
 | An overloaded shop | Up to 3 of 200 | 20 SYNs without a data sample are likely among retries. A crowd now needs 40, and no other segment. |
 
-The author of the rules wrote these models, so they do not show how the rules treat surges that nobody thought of.
+The author of the rules wrote these models. A second suite, `tests/surges`, was written independently, and found more:
+
+- Resolvers, NTP clients and CDN proxies that had been there for minutes were listed when they retried. Established senders are now spared.
+- The short second fragments of VPN clients were exported before their first fragments, and looked reflected.
+- An unsampled flood with random source ports shared every port among its bots, and was missed.
+- New GRE tunnels, video feeds and voice trunks with odd ports still get votes. They leave the records of floods.
 
 ## Results
 
@@ -57,6 +62,13 @@ The author of the rules wrote these models, so they do not show how the rules tr
 
 Some floods that 0.3.0 listed are now taken for legitimate traffic: ACK floods in a few flows, UDP and GRE flows below 3,000 packets a second,
 and fewer than six SYN-ACK senders.
+
+## Privacy
+
+`probing 80000 30 300 100` gives errors of 21,200 to 23,100 packets a second for its four signals, against 22,600 by guessing.
+
+`vote_lifetime 1 0 50 40 scan_window_seconds=60 scan_min_probes=2` models reflectors. Holding their votes raises the share that one absence of
+10 s exposes from 0% to 6.9%, that of 10 minutes from 7.4% to 8.7%, and that of 40 short absences from 13.4% to 21.5%.
 
 ## Speed
 

@@ -23,6 +23,7 @@ fn create_fragments(vector: Vector, source: &str, port: u16, rate: u64) -> Vec<F
         tcp_flags: None,
         is_later_fragment: true,
         packets: first.packets.map(|packets| LATER_FRAGMENT_COUNT * packets),
+        bytes: bytes.map(|bytes| LATER_FRAGMENT_COUNT * bytes),
         ..first
     };
     vec![FlowRecord { src_port: Some(port), bytes, ..first }, later]
