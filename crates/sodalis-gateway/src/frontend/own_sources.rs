@@ -32,7 +32,7 @@ pub struct OwnSources {
 #[derive(Clone, Serialize)]
 pub struct OwnSource {
     epoch: Epoch,
-    /// It has at most one host.
+    /// It has at most one host, and then only that host's kinds, vectors and services.
     #[serde(flatten)]
     source: Source,
 }
@@ -77,16 +77,18 @@ impl OwnSources {
         }
         let mut last_epochs = self.last_epochs.lock();
         last_epochs.retain(|_, last_epoch| *last_epoch >= first_unexpired_epoch);
-        for (prefix, _, source) in self.list_released(result) {
+        for (prefix, evidence, source) in self.list_released(result) {
+            let Evidence { kinds, vectors, services, .. } = evidence;
             last_epochs.insert(prefix, epoch);
             if !recent.contains_key(&prefix) {
                 if recent.len() >= MAX_SOURCE_COUNT {
                     continue;
                 }
-                tracing::warn!(epoch = epoch.0, kinds = ?source.kinds, "own prefix {prefix} is released");
+                tracing::warn!(epoch = epoch.0, ?kinds, "own prefix {prefix} is released");
                 self.prefix_gauges.get_or_create(&[("prefix", prefix.to_string())]).set(1);
             }
-            let source = source.select_hosts(|host| host == prefix);
+            let source =
+                Source { kinds, vectors, services, ..source.select_hosts(|host| host == prefix) };
             recent.insert(prefix, OwnSource { epoch, source });
         }
         self.count_gauge.set(last_epochs.len() as i64);

@@ -161,11 +161,12 @@ fn print_releases(Explanation { releases, searched_epoch_count, .. }: &Explanati
         println!("  ({omitted_count} earlier ones are in the output of --json)");
     }
     for Release { epoch, start, hash, signed_by, source } in &releases[omitted_count..] {
-        let prefix = source.hosts.first().unwrap_or(&source.prefix);
+        let (prefix, evidence) =
+            Evidence::list_hosts(source).next().unwrap_or((source.prefix, source.into()));
         let signers: Vec<_> = signed_by.iter().map(ToString::to_string).collect();
         println!(
             "  {epoch}  {start}  {prefix}  {}  entry {hash:?} signed by {}",
-            format_evidence(&source.into()),
+            format_evidence(&evidence),
             signers.join(", ")
         );
     }

@@ -399,3 +399,40 @@ fn reflection_ports_last_until_the_expiry_also_across_a_restart() {
     gateway.publish_sources(Vec::new());
     assert_eq!(gateway.fetch_json("/v1/blocklist")["reflection_ports"], json!([3000]));
 }
+
+/// Returns the /24 of `network`, with a Telnet scanner at `.1` and an NTP reflector at `.2`.
+fn create_mixed_source(network: &str) -> Source {
+    let mut source = create_scanner(&format!("{network}.1"));
+    let reflector = create_flooder(&format!("{network}.2"), &[Vector::Ntp]);
+    source.add_host(reflector.hosts[0], reflector.host_roles[0]);
+    source.kinds.insert_flag(Kind::Flood);
+    Source { vectors: reflector.vectors, ..source }
+}
+
+#[test]
+fn explain_shows_only_the_kinds_of_the_host_in_its_releases() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(vec![create_mixed_source("11.0.0")]);
+    for (address, expected) in [
+        ("11.0.0.1", "11.0.0.1/32  3+ members  telnet scan  entry"),
+        ("11.0.0.2", "11.0.0.2/32  3+ members  ntp flood  entry"),
+        ("11.0.0.3", "11.0.0.0/24  3+ members  telnet ntp scan flood  entry"),
+    ] {
+        assert_contains(&gateway.run_command(&format!("explain {address}")).unwrap(), expected);
+    }
+}
+
+#[test]
+fn status_shows_only_the_kinds_of_each_own_host() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(vec![create_mixed_source("198.18.1")]);
+    let hosts = wait_until("the status has both own hosts", || {
+        let status = gateway.fetch_json("/v1/status");
+        status["own_sources"].as_array().filter(|hosts| hosts.len() == 2).cloned()
+    });
+    let flags = hosts.iter().map(|host| json!([host["kinds"], host["vectors"], host["services"]]));
+    assert_eq!(
+        Vec::from_iter(flags),
+        [json!([["scan"], [], ["telnet"]]), json!([["flood"], ["ntp"], []])]
+    );
+}
