@@ -168,6 +168,26 @@ fn udp_reflector_is_limited_only_on_the_published_source_ports() {
     assert_contains(&gateway.read_file("flowspec"), "proto = 17; sport 4500, 27015;");
 }
 
+/// A FlowSpec route has at most 4,095 bytes, and BIRD refuses a whole file that has a longer one.
+#[test]
+fn flowspec_output_loads_with_any_number_of_reflection_ports() {
+    let Some(bird) = find_program("bird") else { return };
+    let gateway = TestGateway::start_gateway("blocklist = { enforce = true }");
+    for (port_count, expected) in [(128, "proto = 17; sport 2000, "), (2000, "proto = 17; }")] {
+        let reflection_ports = (2000..).step_by(2).take(port_count).collect();
+        gateway.publish_findings(&Findings {
+            sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
+            activity: Activity { reflection_ports, ..Activity::default() },
+            ..Findings::default()
+        });
+        let routes = gateway.fetch_text("/v1/blocklist?format=flowspec") + "router id 1;";
+        let path = gateway.get_path("flowspec");
+        std::fs::write(&path, &routes).unwrap();
+        capture_output(Command::new(&bird).args(["-p", "-c"]).arg(path)).unwrap();
+        assert_contains(&routes, expected);
+    }
+}
+
 /// Starts a BIRD process with one BGP session to the other one, over loopback.
 fn start_bird(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Daemon {
     let other = 3 - number;
