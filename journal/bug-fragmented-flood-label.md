@@ -7,5 +7,5 @@
 - **Fix:** each host's other records to the flooded destinations are compared with its own fragments (`fragments.rs`). The counter marks large UDP packets from ports below 32768, which could be a service's answers.
 - **Cost:** a pass over the epoch's rows in a fragment flood, and a second row for a marked probe of unused space (neither measured). Three fragmenting reflectors on a port from 32768 are now blocked, which before they were only if their first fragments reached the threshold.
 - **Still open:** ports cannot tell a flooder on one low port from a reflector, or a reflector on a high port from a flooder. A member that samples no first fragment votes `fragment`.
-  So does one that [keeps rows only for some sources](../crates/sodalis-detect/src/rotation.rs), in the flood's first epoch.
+  So does one that keeps rows only for some sources, in the flood's first epoch.
 - **Test:** `tests/detection/fragments.rs` in `sodalis-detect`, and `reproductions/clients/unequal-fragmented-flood-only-monitored.py`.

@@ -81,7 +81,8 @@ fn late_records_count_in_their_epoch_and_gaps_are_withheld() {
     const LAST_EPOCH: u64 = FIRST_EPOCH + 300;
     let directory = TempDir::new().unwrap();
     let path = directory.path();
-    fs::write(path.join("detection.toml"), "scan_window_seconds = 10").unwrap();
+    let settings = "scan_window_seconds = 10\nscan_min_service_addresses = 0";
+    fs::write(path.join("detection.toml"), settings).unwrap();
     for name in ["m1", "m2", "m3", "m4", "m5", "m6"] {
         let last_probe_count = if name == "m6" { 0 } else { 5 };
         let first_file = format_probes("45.0.0.1", FIRST_EPOCH, 2)
@@ -159,10 +160,10 @@ fn evaluate_shows_sources_sensitivity_and_faults() {
     let directory = TempDir::new().unwrap();
     let path = directory.path();
     let records = format_probes("47.0.0.1", 1, 9)
-        + &format_probes("45.0.0.1", FIRST_EPOCH, 3)
-        + &format_probes("45.0.0.1", FIRST_EPOCH + 1, 2)
+        + &format_probes("45.0.0.1", FIRST_EPOCH, 2)
+        + &format_probes("45.0.0.1", FIRST_EPOCH + 1, 3)
             .replace("\"tcp_flags\":2", "\"tcp_flags\":0")
-        + &format_probes("46.0.0.1", FIRST_EPOCH, 4);
+        + &format_probes("46.0.0.1", FIRST_EPOCH, 2);
     write_member(path, "m1", &[records]);
 
     let stdout = run_successfully(
@@ -174,7 +175,7 @@ fn evaluate_shows_sources_sensitivity_and_faults() {
     let expected_parts = [
         "would report: 1\n  45.0.0.0/24",
         "2184534 packets/s",
-        "2 TCP records have no flags",
+        "3 TCP records have no flags",
         "Scans of used space          yes, from 16000 packets in 600 s",
         "SYN floods                   yes, from 167 packets/s",
     ];

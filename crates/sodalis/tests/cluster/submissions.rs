@@ -143,7 +143,12 @@ fn compute_and_listener_threads_of_a_gateway_rank_equally_below_its_io_threads()
     let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_process("m01").pid));
     let threads: std::collections::BTreeSet<_> =
         tasks.unwrap().filter_map(|task| read_thread(&task.unwrap().path())).collect();
-    assert_eq!(threads, [(false, own_nice), (true, (own_nice + 5).min(19))].into());
+    // The threads of the API and the blocklist have the lowest priority.
+    let expected = [(false, 0), (true, 5), (false, 10)];
+    assert_eq!(
+        threads,
+        expected.map(|(is_compute, offset)| (is_compute, (own_nice + offset).min(19))).into()
+    );
 }
 
 #[test]

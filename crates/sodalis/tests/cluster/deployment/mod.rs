@@ -400,6 +400,7 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
             "events.jsonl",
             "ledger",
             "outbox-v1",
+            "snapshot.redb",
             "submissions-v1"
         ]
     );
