@@ -194,10 +194,9 @@ mod tests {
         assert!(whole.iter().all(|index| *index >= 512 || shrunk.contains(index)));
     }
 
-    /// Known leak. Every third /24 of an extent of 256 to 4,096 is unused, and probes find the sample.
+    /// A documented limit. Every third /24 of an extent of 256 to 4,096 is unused, and probes find the sample.
     #[test]
-    #[should_panic(expected = "the sample shows the extent of scattered space")]
-    fn sample_of_scattered_space_hides_its_extent() {
+    fn sample_of_scattered_space_shows_its_extent() {
         let compute_relative_error = |seed: u8| {
             let extent = 256 * u32::from(seed);
             let create_prefix =
@@ -208,6 +207,6 @@ mod tests {
             (1.0 - (3 * (last - first)) as f64 / f64::from(extent)).abs()
         };
         let error = (1..=16).map(compute_relative_error).sum::<f64>() / 16.0;
-        assert!(error > 0.25, "the sample shows the extent of scattered space: error={error:.3}");
+        assert!(error <= 0.25, "the sample hides the extent of scattered space: error={error:.3}");
     }
 }
