@@ -21,6 +21,8 @@ use crate::{
     OutputPolicy,
 };
 
+/// Every FlowSpec route repeats the ports, and BIRD refuses a route with over about 1,300.
+const MAX_REFLECTION_PORT_COUNT: usize = 128;
 const STALE_COMMENT: &str = "# The newest epoch is not published, so sources may be missing.";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,10 +214,11 @@ impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
     }
 }
 
-/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, unless there is none.
+/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, if there are 1 to
+/// [`MAX_REFLECTION_PORT_COUNT`].
 fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
     let ports = Vec::from_iter(summary.reflection_ports.iter().map(u16::to_string));
-    (!ports.is_empty()).then(|| ports.join(", "))
+    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then(|| ports.join(", "))
 }
 
 fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
