@@ -47,7 +47,7 @@ A surge lasts 90 s, after 613 s of ordinary traffic. Size `x5` has five times th
 
 ## Matrix
 
-With the rules of commit 75549ee8, 731 of 6,272 cases fail.
+With the rules of commit ac3be0f9, 556 of 6,272 cases fail.
 [`expected_failures.txt`](../crates/sodalis-detect/tests/surges/expected_failures.txt) names their meters, and says for
 each group whether its records equal an attacker's.
 
@@ -56,34 +56,27 @@ each group whether its records equal an attacker's.
 | `flash_crowd` | 0 | 0 | 8 / 0 |
 | `overloaded_flash_crowd` | 0 | 0 | 8 / 0 |
 | `inbound_reconnection` | 0 | 0 | 8 / 0 |
-| `inbound_refused_retries` | 0 | 23 / 15 | 8 / 4 |
-| `inbound_unanswered_retries` | 0 | 24 / 24 | 8 / 14 |
+| `inbound_refused_retries` | 0 | 5 / 0 | 8 / 0 |
+| `inbound_unanswered_retries` | 0 | 17 / 16 | 8 / 0 |
 | `cdn_cache_purge` | 0 | 0 | 8 / 0 |
-| `cdn_origin_outage` | 0 | 20 / 20 | 6 / 1 |
+| `cdn_origin_outage` | 0 | 0 | 6 / 1 |
 | `software_release` | 0 | 0 | 2 / 0 |
-| `game_server_peak` | 0 | 1 / 0 | 0 |
-| `voice_trunk_peak` | 3 / 0 | 11 / 8 | 4 / 0 |
-| `voice_trunk_failover` | 15 / 15 | 12 / 12 | 2 / 45 |
+| `voice_trunk_failover` | 15 / 15 | 12 / 12 | 0 / 45 |
 | `video_conference` | 0 | 1 / 0 | 0 |
 | `turn_relay` | 0 | 1 / 0 | 0 |
-| `bittorrent_tracker` | 0 | 4 / 4 | 0 / 1 |
-| `remote_access_vpn` | 0 | 2 / 2 | 0 |
+| `bittorrent_tracker` | 0 | 4 / 4 | 0 |
 | `gre_diversion` | 30 / 0 | 24 / 0 | 0 / 90 |
 | `shared_gre_diversion` | 19 / 0 | 24 / 24 | 0 / 55 |
-| `new_game_server` | 0 | 4 / 3 | 0 |
+| `new_game_server` | 0 | 3 / 2 | 0 |
 | `mass_reset` | 0 | 24 / 17 | 0 / 4 |
-| `resolver_cold_start` | 0 | 0 | 18 / 0 |
-| `validating_resolver_cold_start` | 0 | 0 | 18 / 0 |
-| `dns_forwarder_cold_start` | 0 | 2 / 0 | 0 |
-| `authoritative_retry_storm` | 0 | 23 / 23 | 0 / 14 |
-| `ntp_pool_peak` | 0 | 8 / 8 | 0 |
 | `video_contribution` | 22 / 0 | 24 / 0 | 0 / 71 |
 | `udp_throughput_test` | 0 | 0 | 0 / 5 |
 
 These pass every case: `no_surge`, `outbound_reconnection`, `outbound_reconnection_nat`, `outbound_refused_retries`,
-`web_crawler`, `speed_test`, `backup_upload`, `game_launch_nat`, `bittorrent_download`, `fragmenting_wireguard`,
-`fragmenting_ipsec`, `quic_download`, `ntp_after_power_outage`, `quic_live_event`, `quic_flash_crowd`, `syslog_burst`,
-`latency_probes`.
+`web_crawler`, `speed_test`, `backup_upload`, `game_server_peak`, `game_launch_nat`, `voice_trunk_peak`,
+`bittorrent_download`, `fragmenting_wireguard`, `fragmenting_ipsec`, `remote_access_vpn`, `quic_download`,
+`resolver_cold_start`, `validating_resolver_cold_start`, `dns_forwarder_cold_start`, `authoritative_retry_storm`,
+`ntp_pool_peak`, `ntp_after_power_outage`, `quic_live_event`, `quic_flash_crowd`, `syslog_burst`, `latency_probes`.
 
 Without a surge, these numbers of cases pass:
 
@@ -91,7 +84,7 @@ Without a surge, these numbers of cases pass:
 | --- | --- | --- | --- | --- | --- |
 | `syn_flood` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
 | `ack_flood` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 0 of 4 |
-| `udp_flood` | 0 of 1 | 0 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
+| `udp_flood` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
 | `dns_reflection` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
 | `ntp_reflection` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
 
@@ -101,6 +94,8 @@ Without a surge, these numbers of cases pass:
   pass only by staying below a threshold. Most of the released kinds appear only there.
 - Unsampled attacks were left out at first, because they take millions of records. Adding them showed that an unsampled
   feed missed a UDP flood which every sampled feed found.
+- With the rules of commit 75549ee8, 731 cases failed: 18 kinds got votes at `x5`, 12 were released, and a resolver's cold
+  start hid most DNS reflectors. The rules were then corrected against these cases, so only that first run was blind.
 - Generating every connection ran 493 attack cases in 70 s. Skipping those without a sample ran 780 in 18 s.
 - The expected failures are patterns, because outcomes near a threshold change with the random samples. A pattern can
   therefore also cover cases that pass today.
