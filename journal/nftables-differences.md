@@ -29,7 +29,7 @@ back. So a long list uses one hash set for each prefix length, and a rule masks 
 | --- | --- | --- |
 | How is a lost state noticed? | Each script deletes a token that the previous one added, and one element of each set. It also rewrites the rules. | Running `nft list`, which the command may not permit. |
 | How does a restart avoid a gap? | It fills the unused one of two generations of sets, and then switches the rules. The kernel refuses to delete a set in use, which shows which one that is. | Flushing and refilling, which unblocks a million hosts for up to 6 s. |
-| When is a timeout extended? | From 150 s before its end, and for at most 4% of a set in one update until 40 s remain. | At each release, which is up to three operations for every listed host in every epoch. |
+| When is a timeout extended? | From 180 s before its end, and for at most 4% of a set in one update until 40 s remain. | At each release, which is up to three operations for every listed host in every epoch. |
 | When does the file hold differences? | Above 50,000 entries, or after "Message too long". | Always. A command that copies the file would silently load a part of the list. |
 
 A complete script needs no token, because loading it again is harmless. It is repeated every 12 s.

@@ -9,6 +9,7 @@ import http.client
 import json
 import os
 import re
+import signal
 import socket
 import statistics
 import subprocess
@@ -253,6 +254,7 @@ def main() -> None:
     if len(os.sched_getaffinity(0)) < 4:
         parser.error("it needs at least 4 CPUs, of which the measured gateway gets 2")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         benchmark = Benchmark(options, stack)
         time.sleep(5)

@@ -13,7 +13,7 @@ use super::rules::RULES;
 use crate::{Action, BlocklistEntry, join_sorted};
 
 /// An element's timeout is renewed from this long before its end on.
-const RENEWAL_MARGIN: SignedDuration = SignedDuration::from_secs(150);
+const RENEWAL_MARGIN: SignedDuration = SignedDuration::from_secs(180);
 /// Until this long before its end, a renewal may be left to a later update.
 const URGENT_RENEWAL_MARGIN: SignedDuration = SignedDuration::from_secs(40);
 /// An update renews this fraction of a set early, and at least [`MIN_EARLY_RENEWAL_COUNT`] elements.
