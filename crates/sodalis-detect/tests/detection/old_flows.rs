@@ -123,3 +123,11 @@ fn records_without_times_are_learned_after_an_upgrade() {
         assert_eq!(epochs.concat(), [""; 0], "timeout={timeout}");
     }
 }
+
+/// Release 0.3.0 saved it in `sodalis demo`, with baselines, usual senders and feeds.
+#[test]
+fn version_3_window_with_flood_state_is_read_to_its_end() {
+    let bytes = include_bytes!("data/window-v3");
+    let (_, rest) = postcard::take_from_bytes::<sodalis_detect::SavedWindow>(bytes).unwrap();
+    assert_eq!(rest.len(), 0);
+}

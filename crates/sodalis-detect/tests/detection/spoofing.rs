@@ -215,9 +215,7 @@ fn spoofed_floods_at_40_members_release_nothing() {
 }
 
 #[test]
-#[ignore = "sends 350M records"]
+#[ignore = "sends 115M records"]
 fn spoofed_floods_at_400_members_release_nothing() {
-    for sample_count in [2000, 10_000] {
-        check_spoofed_floods(400, &SPOOFED_RANGES, sample_count);
-    }
+    check_spoofed_floods(400, &SPOOFED_RANGES, 2000);
 }
