@@ -21,6 +21,8 @@ use crate::{
     OutputPolicy,
 };
 
+/// Every FlowSpec route repeats the ports, and BIRD refuses a route with over about 1,300.
+const MAX_REFLECTION_PORT_COUNT: usize = 128;
 const STALE_COMMENT: &str = "# The newest epoch is not published, so sources may be missing.";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,10 +205,20 @@ impl Format {
     }
 }
 
-/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, unless there is none.
+/// Serializes the items of the iterator that a function returns, without collecting them.
+struct Sequence<F>(F);
+
+impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0())
+    }
+}
+
+/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, if there are 1 to
+/// [`MAX_REFLECTION_PORT_COUNT`].
 fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
     let ports = Vec::from_iter(summary.reflection_ports.iter().map(u16::to_string));
-    (!ports.is_empty()).then(|| ports.join(", "))
+    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then(|| ports.join(", "))
 }
 
 fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

@@ -61,14 +61,24 @@ impl Purpose {
 /// Returns the mean length of the packets of `record`, or 0 if it has no byte count.
 #[inline(always)]
 pub fn get_packet_bytes(record: &FlowRecord) -> u16 {
-    (record.bytes.unwrap_or(0) as f32 / count_packets(record) as f32).round() as u16
+    let bytes = record.bytes.unwrap_or(0);
+    let mean = match count_packets(record) {
+        1 => bytes,
+        packets => bytes / packets,
+    };
+    mean.try_into().unwrap_or(u16::MAX)
 }
 
 /// Returns the vector to which the inbound `record` would belong in a flood, and its purpose otherwise.
 #[inline(always)]
 pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
     if record.is_fragment() && !record.is_icmp() {
-        return Some((Vector::Fragment, Purpose::Amplified));
+        // A tunnel's packets exceed the MTU only by its header.
+        let is_short = (1..MIN_AMPLIFIED_BYTES).contains(&get_packet_bytes(record));
+        return Some((
+            Vector::Fragment,
+            if is_short { Purpose::Datagram } else { Purpose::Amplified },
+        ));
     }
     Some(match (record.protocol?, record.get_icmp_type()) {
         (TCP, _) => classify_tcp(record, record.get_ports()?),

@@ -20,7 +20,7 @@ const MAX_SAMPLES_PER_RANDOM_PORT: f32 = 4.0;
 #[inline]
 pub fn is_plain_row<F: AddressFamily>(row: &FloodRow<F>) -> bool {
     match row.vector {
-        Vector::Syn | Vector::Icmp | Vector::IcmpReply => true,
+        Vector::Syn | Vector::Icmp | Vector::IcmpReply | Vector::Fragment => true,
         Vector::Udp | Vector::UdpReflection => {
             row.samples <= MAX_SAMPLES_PER_RANDOM_PORT
                 && ![row.source_port, row.port].into_iter().any(is_session_port)
@@ -49,7 +49,7 @@ pub fn vote_on_rows<F: AddressFamily>(
         let (mut counted_rows, mut noisy_prefixes) = (Vec::new(), HashSet::default());
         visit_sources(
             &rows,
-            |block| partition.count_dropped_records(block),
+            |block| partition.table.count_dropped_records(block),
             |rows, floors| {
                 let has_ancestors = F::FAMILY == Family::Ipv6 && !spoofed.contains_flag(vector);
                 if sum_samples(rows) < min_samples && !has_ancestors {

@@ -1,5 +1,6 @@
 use ipnet::IpNet;
 use sodalis_blocklist::{Blocklist, BlocklistSettings, Evidence, Listing, PrefixSet};
+use sodalis_host::Disk;
 use sodalis_sketch::Kind;
 
 use super::*;
@@ -148,15 +149,20 @@ fn corrupt_file_is_replaced_by_a_log_with_higher_ids() {
     assert_eq!(read_events(&store, 0).len(), 5);
 }
 
-#[test]
-fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
+/// Also returns the last id that the file has, and the last that it has lost.
+fn create_rolled_back_store() -> (TempDir, EventId, EventId) {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join(Store::FILE_NAME);
     let kept_id = record_hosts(&open_store(&directory), 0..5, 0);
     let old_file = std::fs::read(&path).unwrap();
     let lost_id = record_hosts(&open_store(&directory), 0..8, 10);
     std::fs::write(&path, old_file).unwrap();
+    (directory, kept_id, lost_id)
+}
 
+#[test]
+fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
+    let (directory, kept_id, lost_id) = create_rolled_back_store();
     let store = open_store(&directory);
     assert!(!can_resume(&store, create_cursor(lost_id)));
     store.check_for_loss(true, None, get_time(20)).unwrap();
@@ -171,13 +177,7 @@ fn ids_of_a_lost_state_are_refused_and_never_assigned_again() {
 
 #[test]
 fn rollback_that_nothing_reveals_reuses_no_id() {
-    let directory = TempDir::new().unwrap();
-    let path = directory.path().join(Store::FILE_NAME);
-    let kept_id = record_hosts(&open_store(&directory), 0..5, 0);
-    let old_file = std::fs::read(&path).unwrap();
-    let lost_id = record_hosts(&open_store(&directory), 0..8, 10);
-    std::fs::write(&path, old_file).unwrap();
-
+    let (directory, kept_id, lost_id) = create_rolled_back_store();
     let store = open_store(&directory);
     record_hosts(&store, 10..30, 20);
     assert!(read_events(&store, kept_id).iter().all(|event| event.id > lost_id));
@@ -352,4 +352,37 @@ fn snapshot_restores_the_events_and_losses_and_only_a_complete_one_replaces_it()
         [true, false]
     );
     assert_eq!([15, 21, 35].map(|seconds| can_resume_at(&store, seconds)), [false, true, false]);
+}
+
+#[test]
+fn loss_in_the_compacted_part_of_format_2_is_still_refused() {
+    let [directory, old_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = open_store(&directory);
+    record_hosts(&store, 0..1, 0);
+    store.check_for_loss(true, None, get_time(20)).unwrap();
+    record_hosts(&store, 0..2, 20);
+    let last_id = record_hosts(&store, 0..3, 30);
+    let events = read_events(&store, 0);
+
+    let disk = SystemDisk::open_directory(old_directory.path()).unwrap();
+    let database = disk.open_database(Store::FILE_NAME, &redb::Builder::new()).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let lines = Vec::from_iter(events.iter().map(|event| serde_json::to_string(event).unwrap()));
+    for (event, line) in events.iter().zip(&lines) {
+        let open_events = redb::TableDefinition::<EventId, &str>::new("open_events");
+        transaction.open_table(open_events).unwrap().insert(event.id, &**line).unwrap();
+    }
+    let last_line = tables::compress_bytes(format!("{}\n", lines[2]).as_bytes()).unwrap();
+    let batch = (last_id, get_time(30).as_millisecond(), &*last_line);
+    transaction.open_table(tables::BATCHES).unwrap().insert(last_id, batch).unwrap();
+    let progress = serde_json::json!({ "last_id": last_id, "loss_id": events[1].id - 1 });
+    tables::write_metadata(&transaction, "progress", &progress).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+
+    let store = open_store(&old_directory);
+    assert_eq!(read_events(&store, 0), events);
+    let has_cursor = |seconds| store.events.find_cursor_at(get_time(seconds)).unwrap().is_some();
+    assert_eq!([-5, 10, 25].map(has_cursor), [true, false, true]);
+    assert_eq!(record_hosts(&store, 0..3, 40), last_id);
 }
