@@ -23,7 +23,7 @@ The sizes are computed from the layout. Only the last option was built.
 
 The table is a new capacity: 524,288 IPv4 hosts and 65,536 IPv6 hosts in an epoch. Before, completely filled rows held 1M IPv4 hosts, and about 2M IPv6 hosts. It has the [secret spare capacity](spare-capacity.md) of the other limits, and two new probers test it.
 
-A 16-bit extension of the attributes adds 0.40 MB, and the cells for reflection ports 0.02 MB. The shares are now 8.46 MB. Eleven attribute bits are spare. They are never opened, so a member cannot signal through them.
+An 8-bit extension of the attributes adds 0.20 MB, and the cells for reflection ports 0.02 MB. The shares are now 8.26 MB. Three attribute bits are spare. They are never opened, so a member cannot signal through them.
 
 ## Cost in rounds
 
@@ -32,3 +32,7 @@ The roles are opened after the hosts, as if they were three children of each hos
 ## The result's encoding
 
 Version 1 stored a host's /24, /28 and /32 as three independent deltas, so it paid for the address three times. Version 2 stores a host as one byte of offset in its source, and implies its /28. A delta against the previous epoch was not built: a result must verify alone, and with [rotating rows](row-selection.md) consecutive results of a large botnet name different hosts.
+
+## What it cost in the simulation
+
+The extension first had 16 bits. Together with the two rounds for the roles and the new agreement's hops, two latency tests then missed their limits: a healthy epoch took 1,004 ms against 1,000, and an isolated leader 2,020 ms against 2,000. Halving the extension saved 2.4% of the upload. A new leader now also waits 30 ms instead of 60 for its predecessor, which has by then been silent for a whole election timeout. With both, the isolated leader costs 1,990 ms, so these tests have almost no margin.

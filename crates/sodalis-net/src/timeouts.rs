@@ -146,7 +146,7 @@ pub const PROBE_TIMEOUT: Duration = from_millis(600);
 pub const LATE_PROBE_TIMEOUT: Duration = from_millis(300);
 assert_increasing!(TOLERATED_STALL, LATE_PROBE_TIMEOUT, PROBE_TIMEOUT);
 /// Replaces it for a new leader's predecessor, which has been silent for `ELECTION_TIMEOUT`.
-pub const PREDECESSOR_PROBE_TIMEOUT: Duration = from_millis(60);
+pub const PREDECESSOR_PROBE_TIMEOUT: Duration = from_millis(30);
 /// A node's measurement of one resource counts as taking at most this long.
 pub const MEASUREMENT_TIMEOUT: Duration = from_millis(300);
 assert_increasing!(PREDECESSOR_PROBE_TIMEOUT, TOLERATED_STALL, MEASUREMENT_TIMEOUT, PROBE_TIMEOUT);

@@ -214,18 +214,18 @@ const VECTOR_SHIFT: usize = KIND_SHIFT + Kind::ALL.len();
 const WORD_VECTOR_COUNT: usize = 19;
 const WORD_VECTOR_MASK: u64 = (1 << WORD_VECTOR_COUNT) - 1;
 const SERVICE_SHIFT: usize = VECTOR_SHIFT + WORD_VECTOR_COUNT;
-const _: () = assert!(Attributes::EXTENSION_VECTOR_BITS.end <= 64 + u16::BITS as usize);
+const _: () = assert!(Attributes::EXTENSION_VECTOR_BITS.end <= 64 + u8::BITS as usize);
 const _: () = assert!(SERVICE_SHIFT + Service::ALL.len() == 64);
 
 /// One member's attribute votes for an IPv4 /24 or an IPv6 /48. `|` is the union of the votes.
 ///
 /// A report holds up to millions of them, so they have no padding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(C, packed(2))]
+#[repr(C, packed)]
 pub struct Attributes {
     pub(crate) word: u64,
-    /// Bits 64 to 79. Those after [`Self::EXTENSION_VECTOR_BITS`] are spare, and are never opened.
-    pub(crate) extension: u16,
+    /// Bits 64 to 71. Those after [`Self::EXTENSION_VECTOR_BITS`] are spare, and are never opened.
+    pub(crate) extension: u8,
 }
 
 impl Attributes {
@@ -234,7 +234,7 @@ impl Attributes {
     pub const EXTENSION_VECTOR_BITS: Range<usize> = 64..64 + Vector::ALL.len() - WORD_VECTOR_COUNT;
 
     pub fn from_bits(bits: u128) -> Self {
-        Self { word: bits as u64, extension: (bits >> 64) as u16 }
+        Self { word: bits as u64, extension: (bits >> 64) as u8 }
     }
 
     pub fn to_bits(self) -> u128 {
@@ -259,7 +259,7 @@ impl Attributes {
     pub fn with_vectors(self, vectors: FlagSet<Vector>) -> Self {
         self | Self {
             word: (vectors.to_bits() & WORD_VECTOR_MASK) << VECTOR_SHIFT,
-            extension: (vectors.to_bits() >> WORD_VECTOR_COUNT) as u16,
+            extension: (vectors.to_bits() >> WORD_VECTOR_COUNT) as u8,
         }
     }
 

@@ -158,7 +158,7 @@ pub enum RowField {
     Children,
     /// The first 64 bits of [`crate::Attributes`], for a source.
     Attributes,
-    /// The other 16 bits.
+    /// The other 8 bits.
     AttributeExtension,
     /// One byte for a host, whose lowest bits are its [`crate::Role`]s. The table stores four bits.
     Roles,
@@ -235,7 +235,7 @@ impl FamilyLayout {
         let children = (RowField::Children, 1 << child_bits);
         let (attributes, fingerprint) =
             ((RowField::Attributes, 64), (RowField::FingerprintError, 8));
-        let extension = (RowField::AttributeExtension, 16);
+        let extension = (RowField::AttributeExtension, 8);
         let table_fields: &[&[_]] = match family {
             Family::Ipv4 => &[&[children, attributes, extension], &[children, fingerprint]],
             Family::Ipv6 => &[&[children, attributes, extension, fingerprint]],

@@ -123,7 +123,7 @@ impl AttributeVotes {
         let bits = Attributes::EXTENSION_VECTOR_BITS;
         let (cells_per_node, mask) = (bits.len().next_power_of_two(), create_mask(0..bits.len()));
         let pack_rows = |words: &[u64], cells: &mut [u64]| {
-            let extensions: &[u16] = bytemuck::cast_slice(words);
+            let extensions: &[u8] = bytemuck::cast_slice(words);
             for (&position, cell) in positions.iter().zip((0..).step_by(cells_per_node)) {
                 cells[cell / 64] |= (u64::from(extensions[position]) & mask) << (cell % 64);
             }
@@ -226,7 +226,7 @@ pub(super) struct SourceQuery {
     pub frontier: Frontier,
     /// Each member's word of attributes for each node.
     pub rows: Vec<SecretBits>,
-    /// Each member's 16 further bits of attributes for each node.
+    /// Each member's 8 further bits of attributes for each node.
     pub extensions: Vec<SecretBits>,
     /// Unless this is [`ALL_BITS`], the details of the released kinds follow in a second step.
     pub bits: Range<usize>,

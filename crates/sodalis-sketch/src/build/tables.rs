@@ -34,7 +34,7 @@ pub(super) fn write_row_table(
     let get_attributes = |row: &Row| row.attributes.to_bits() << 16;
     let write_attributes = |shard: &mut [u8], [word, extension]: [Plane; 2], slots: &[u128]| {
         write_plane(shard, word, slots, |slot| ((slot >> 16) as u64).to_le_bytes());
-        write_plane(shard, extension, slots, |slot| ((slot >> 80) as u16).to_le_bytes());
+        write_plane(shard, extension, slots, |slot| [(slot >> 80) as u8]);
     };
     let get_error = |row: &Row| get_fingerprint(row.key);
     // The fields that fit one word are solved together.

@@ -16,7 +16,7 @@ fn default_upload_is_under_the_limit() {
                 + 4 * get_component_size(&layout, shard, false)
         };
         let upload_size: usize = (0..layout.get_shard_count()).map(get_upload_size).sum();
-        assert!(upload_size < 8_470_000, "{upload_size} bytes leave no room for headers and TLS");
+        assert!(upload_size < 8_400_000, "{upload_size} bytes leave no room for headers and TLS");
     }
 }
 
@@ -102,7 +102,7 @@ fn hash_sketch(layout_key: u8, epoch: u64, table_seed: u8) -> String {
 /// Members and aggregators must agree on every bit. A change needs new component format bytes.
 #[test]
 fn sketch_bytes_are_fixed_by_key_epoch_and_table_seed() {
-    assert_eq!(hash_sketch(1, 1, 1), "78edfcb9d88b9560");
+    assert_eq!(hash_sketch(1, 1, 1), "c700c6ee6ff0bf48");
     assert_ne!(hash_sketch(1, 1, 2), hash_sketch(1, 1, 1));
     assert_ne!(hash_sketch(2, 1, 1), hash_sketch(1, 1, 1));
     assert_ne!(hash_sketch(1, 2, 1), hash_sketch(1, 1, 1));

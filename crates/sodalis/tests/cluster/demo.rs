@@ -59,7 +59,11 @@ fn verify_accepts_the_output_of_the_demo_and_counts_its_window_gaps() {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
     });
-    assert!(verification.contains("and 1 have window_gap_contributors"), "{verification}");
+    // After a slow start, the output also has the epochs before the first one with traffic.
+    let results = std::fs::read_to_string(working.path().join("results.jsonl")).unwrap();
+    let gap_count = results.matches(r#""window_gap_contributors":[""#).count();
+    let expected = format!("and {gap_count} have window_gap_contributors");
+    assert!(gap_count > 0 && verification.contains(&expected), "{verification}");
 }
 
 #[test]
