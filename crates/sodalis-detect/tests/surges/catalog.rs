@@ -62,6 +62,17 @@ pub struct Attack {
     pub workload: Workload,
 }
 
+impl Attack {
+    /// Returns ordinary traffic of the same sources to the target, at about 1% of the attack's rate.
+    pub fn get_ordinary_workload(&self) -> Workload {
+        let (amount, pattern) = match self.workload.pattern {
+            Segment(_) => (130, Inbound(Completed(10))),
+            _ => (2_000, Exchange { inbound: 80..=200, outbound_size: 100 }),
+        };
+        Workload { amount: amount.into(), pattern, ..self.workload.clone() }
+    }
+}
+
 fn create_workload(remote: Endpoints, local: Endpoints, amount: u32, pattern: Pattern) -> Workload {
     Workload { remote, local, amount: amount.into(), pattern }
 }

@@ -24,7 +24,8 @@ use member::{
 use meter::MeterSettings;
 
 /// It omits most combinations of low sampling intervals with attacks or `x5`, which are slow.
-const FULL_MATRIX: [&str; 6] = [
+const FULL_MATRIX: [&str; 7] = [
+    "established/no_surge/x1/*/100,1000,4096",
     "surge/*/x1",
     "surge/*/x5/none/100,1000,4096",
     "attack/*/x1/*/1000,4096",
@@ -52,9 +53,8 @@ fn check_surge(surge: &Surge, meter: MeterSettings) -> Verdict {
     (outcome, format!("votes: {}; released: {}", describe_votes(&votes), describe_votes(&released)))
 }
 
-/// Checks that only the sources of `attack` get votes, if it hits a destination of `surge`.
-fn check_attack(surge: &Surge, attack: &Attack, meter: MeterSettings) -> Verdict {
-    let mut member = Member::new(0, meter, surge);
+/// Checks that only the sources of `attack` get votes, if it hits `member` during its surge.
+fn check_attack(mut member: Member, attack: &Attack) -> Verdict {
     member.add_attack(attack, SURGE_STARTS[0] + 30.0..SURGE_STARTS[0] + 75.0);
     let (attackers, legitimate) = partition_votes(member.collect_votes());
     let outcome = match (meets_recall(attack, count_sources(&attackers)), legitimate.is_empty()) {
@@ -71,6 +71,13 @@ fn check_attack(surge: &Surge, attack: &Attack, meter: MeterSettings) -> Verdict
             describe_votes(&legitimate)
         ),
     )
+}
+
+/// Checks that earlier ordinary traffic to the target does not exempt the sources of `attack`.
+fn check_established_sources(surge: &Surge, attack: &Attack, meter: MeterSettings) -> Verdict {
+    let mut member = Member::new(0, meter, surge);
+    member.add_ordinary_traffic(attack);
+    check_attack(member, attack)
 }
 
 /// Checks that one pulse of `attack` at each of three members in turn releases its sources.
@@ -118,9 +125,13 @@ fn run_cases(patterns: &[&str]) -> Vec<String> {
             for attack in &attacks {
                 cases.push((
                     format_name("attack", attack.name),
-                    Box::new(move || check_attack(surge, attack, meter)),
+                    Box::new(move || check_attack(Member::new(0, meter, surge), attack)),
                 ));
                 if (surge.name, *size) == ("no_surge", "x1") {
+                    cases.push((
+                        format_name("established", attack.name),
+                        Box::new(move || check_established_sources(surge, attack, meter)),
+                    ));
                     cases.push((
                         format_name("pulses", attack.name),
                         Box::new(move || check_pulses(surge, attack, meter)),

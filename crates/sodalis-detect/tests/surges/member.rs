@@ -49,6 +49,15 @@ impl Member {
         Self { index, link }
     }
 
+    pub fn add_ordinary_traffic(&mut self, attack: &Attack) {
+        self.link.send_workload(
+            &attack.get_ordinary_workload(),
+            1.0,
+            0.0..TOTAL_SECONDS as f64,
+            0.0,
+        );
+    }
+
     pub fn add_attack(&mut self, attack: &Attack, period: Range<f64>) {
         self.link.send_workload(&attack.workload, 1.0, period, 0.0);
     }
