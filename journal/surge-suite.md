@@ -88,6 +88,18 @@ Without a surge, these numbers of cases pass:
 | `dns_reflection` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
 | `ntp_reflection` | 1 of 1 | 3 of 3 | 4 of 4 | 4 of 4 | 4 of 4 |
 
+## Attacks from established sources
+
+A fourth check, with 120 further cases, measures the cost of sparing a server's usual clients. The attack's sources first
+use the target for 10 minutes, at about 1% of the attack's rate. These numbers of 24 meters miss the attack:
+
+| Rules | SYN | ACK | UDP | DNS reflection | NTP reflection |
+| --- | --- | --- | --- | --- | --- |
+| 75549ee8 | 0 | 24 | 18 | 16 | 12 |
+| ac3be0f9 | 24 | 24 | 24 | 16 | 12 |
+
+The corrections between these commits therefore removed false votes at the cost of missed SYN and UDP floods.
+
 ## What was tried
 
 - The first version had only size `x1`, at which 5 of 38 kinds got votes. Size `x5` was added because a small surge may
