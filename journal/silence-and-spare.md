@@ -40,3 +40,8 @@ The new primary had prepared nothing for that epoch, and it failed. The change n
 uploads and the next one's sessions.
 That alone did not fix the seed. The early sessions of the next epoch, which was later shed, also stretched an evaluation of 12.6 s past its
 deadline. No early session now runs beside an evaluation that is over 5 s past its close.
+
+A review found that one faulty group could fail every epoch. It announced maintenance to group a alone, whose counter advanced, and
+reported turn 1 to that group and turn 0 to the others. Groups a and d then each took themselves for the spare. No triple ran, and only group c
+reported a delay. A spare now reports too, once it has seen a higher turn than its epoch's. Letting it always report was rejected on paper:
+it is always idle, so a single primary's report would triple the work of overloaded groups.

@@ -95,6 +95,9 @@ pub struct LivenessView {
     delayed_epochs: BTreeSet<Epoch>,
     /// The adopted turns, by the first epoch to which each applies.
     turns: BTreeMap<Epoch, Turn>,
+    /// The highest turn that any group has reported. It exceeds `turns` by at most one, so that a
+    /// faulty group cannot change the view with every report.
+    max_reported_turn: Turn,
 }
 
 /// Where a group is in the sequence of epochs.
@@ -110,8 +113,9 @@ pub struct EpochPosition {
 
 impl LivenessView {
     pub fn new(groups: GroupSet) -> Self {
-        let (own_report, silent_groups, delayed_epochs, turns) = Default::default();
-        Self { groups, own_report, silent_groups, delayed_epochs, turns }
+        let (own_report, silent_groups, delayed_epochs, turns, max_reported_turn) =
+            Default::default();
+        Self { groups, own_report, silent_groups, delayed_epochs, turns, max_reported_turn }
     }
 
     /// Returns `None` for a consortium of three groups. A change applies only to epochs that have not
@@ -123,6 +127,15 @@ impl LivenessView {
     /// Returns the spare of the epochs that have not closed.
     pub fn get_latest_spare(&self) -> Option<GroupId> {
         self.get_spare(Epoch(u64::MAX))
+    }
+
+    /// Returns whether `group` must report a delay of `epoch`, because some group may take it for a primary.
+    ///
+    /// A faulty group can make two honest groups adopt different turns, each of which names its adopter
+    /// as the spare. No triple then runs, so the one with the lower turn supplies the second report.
+    pub fn must_report_delay(&self, group: GroupId, epoch: Epoch) -> bool {
+        let is_disputed = self.max_reported_turn > self.get_turn(epoch);
+        self.get_spare(epoch).is_some_and(|spare| spare != group || is_disputed)
     }
 
     /// Returns whether two groups have reported that the evaluation of `epoch` is delayed.
@@ -169,6 +182,9 @@ impl LivenessView {
         if reports.len() >= Quorums::new(self.groups).certificate {
             self.set_turn(Turn::adopt_turns(reports.values().map(|it| it.turn)), position);
         }
+        let limit = self.turns.values().copied().max().unwrap_or_default().add_turns(1);
+        let reported_turns = reports.values().map(|report| report.turn);
+        self.max_reported_turn = reported_turns.fold(self.max_reported_turn, Turn::max).min(limit);
     }
 
     fn compute_own_turn(&self, reports: &GroupReports, position: EpochPosition) -> Turn {

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::DeliverMessages;
-use sodalis_protocol::GroupSet;
+use sodalis_net::Message;
+use sodalis_protocol::epoch::{StatementReceipt, StatementSet};
+use sodalis_protocol::liveness::{GroupReport, Turn};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, GroupSet, Party, PerGroup};
 use sodalis_simulation::cluster::faulty_group::{Misbehavior, run_misbehaviors};
 use sodalis_simulation::cluster::scenarios::start_cluster;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
-use sodalis_simulation::world::run_simulation;
+use sodalis_simulation::world::{Envelope, alter_body, run_simulation};
 
 fn check_misbehaviors(groups: GroupSet, combinations: &[&[Misbehavior]]) {
     combinations.par_iter().enumerate().for_each(|(seed, misbehaviors)| {
@@ -102,5 +106,60 @@ fn fenced_groups_publish_the_manifest_that_was_decided_before_their_restart() {
             cluster.check_promises(epoch..epoch + 1).await;
         });
         assert_eq!(report.violations, [""; 0], "groups {groups}");
+    });
+}
+
+/// Expects three complete epochs from four groups, while `alter_message` sees the messages between them.
+fn check_altered_messages(
+    alter_message: impl Fn(&Envelope, [GroupId; 2], &mut Message) + Send + Sync + 'static,
+) {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        world.set_interceptor(move |envelope, message| {
+            if let [Party::Group(sender), Party::Group(recipient)] =
+                [envelope.sender, envelope.recipient].map(|it| &it.identity.party)
+            {
+                alter_message(envelope, [*sender, *recipient], message);
+            }
+            Duration::ZERO
+        });
+        let first_epoch = TestConsortium::FIRST_EPOCH;
+        cluster.check_promises(first_epoch..first_epoch + 3).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+/// Only group a advances its counter. It then adopts turn 1, which names it, while turn 0 names group d.
+#[test]
+fn group_that_makes_two_others_take_themselves_for_the_spare_fails_no_epoch() {
+    check_altered_messages(|envelope, [sender, recipient], message| {
+        if (sender, envelope.method, envelope.is_response)
+            == (GroupId::B, GroupReport::METHOD, false)
+        {
+            let is_in_maintenance = recipient == GroupId::A;
+            let turn = Turn(is_in_maintenance.into());
+            alter_body(message, |report| {
+                *report = GroupReport { turn, is_in_maintenance, ..GroupReport::default() }
+            });
+        }
+    });
+}
+
+#[test]
+fn group_that_reports_a_conflict_with_every_roster_causes_bounded_traffic() {
+    let generations = Mutex::new(PerGroup::<u64>::default());
+    check_altered_messages(move |envelope, [sender, recipient], message| {
+        match (envelope.method, envelope.is_response) {
+            (StatementSet::METHOD, false) => alter_body(message, |set: &mut StatementSet| {
+                generations.lock()[sender] = set.roster.generation;
+            }),
+            (StatementSet::METHOD, true) if sender == GroupId::B => {
+                alter_body(message, |receipt: &mut StatementReceipt| {
+                    receipt.conflicting_generation = Some(generations.lock()[recipient]);
+                })
+            }
+            _ => {}
+        }
     });
 }

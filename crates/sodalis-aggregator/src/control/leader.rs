@@ -26,6 +26,8 @@ use crate::result::BodyFetches;
 const TICK: Duration = Duration::from_millis(50);
 /// How often the clock, the keys and the membership are checked while no closed epoch is open.
 const IDLE_TICK: Duration = Duration::from_millis(500);
+/// Each renewed roster is sent at once, and a faulty group can answer each with another conflict.
+const MIN_ROSTER_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// How many final epochs keep their seal, so that a late member still gets a signed answer.
 const RETAINED_FINAL_EPOCH_COUNT: u64 = 16;
 
@@ -101,6 +103,7 @@ async fn propose_records(
     let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
     let mut delay_detectors = Default::default();
+    let mut next_renewal_time = Duration::ZERO;
     loop {
         let state = states.borrow_and_update().clone();
         let consortium = context.get_consortium();
@@ -138,7 +141,12 @@ async fn propose_records(
             // The only receiver is this loop, which plans with the new statements next.
             false
         });
-        let (mut records, conflicts) = (Vec::new(), std::mem::take(&mut *conflicts.lock()));
+        let mut records = Vec::new();
+        // Conflicts accumulate meanwhile, so that a faulty group's cannot displace an honest group's.
+        let conflicts = match elected_at.elapsed() >= next_renewal_time {
+            true => std::mem::take(&mut *conflicts.lock()),
+            false => Vec::new(),
+        };
         // A version that the consortium has refused must not reach the roster, which never drops one.
         if let Some((unix_millis, limited_millis)) = times
             && context.check_past_versions().is_ok()
@@ -155,10 +163,14 @@ async fn propose_records(
                 queue.clear();
             }
             let committed = state.get_roster(context.group);
-            let roster = (conflicts.into_iter())
+            let renewed_roster = (conflicts.into_iter())
                 .filter(|&(sent, _)| sent == committed.generation)
                 .filter_map(|(_, known)| committed.renew_after_conflict(known))
-                .max_by_key(|roster| roster.generation)
+                .max_by_key(|roster| roster.generation);
+            if renewed_roster.is_some() {
+                next_renewal_time = now + MIN_ROSTER_RENEWAL_INTERVAL;
+            }
+            let roster = renewed_roster
                 .or_else(|| committed.plan_successor(&observations, &consortium, roster_millis))
                 .or_else(|| {
                     committed.renew_after_restart(fence.get_restart_millis(), roster_millis)

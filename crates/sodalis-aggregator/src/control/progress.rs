@@ -45,7 +45,7 @@ pub fn detect_stalls(
     observations.iter_mut().for_each(|node| node.stall = detector.find_stall(&node.name));
 }
 
-/// Reports the epochs of which this group is a primary, and that `detectors` find delayed by `now`.
+/// Reports the epochs of which this group may be a primary, and that `detectors` find delayed by `now`.
 pub fn detect_delays(
     context: &NodeContext,
     state: &GroupState,
@@ -56,7 +56,7 @@ pub fn detect_delays(
     detectors.retain(|&epoch, _| !context.are_shares_obsolete(state, epoch));
     for (&epoch, open) in state.get_open_epochs() {
         if open.manifest.is_none()
-            || view.get_spare(epoch).is_none_or(|spare| spare == context.group)
+            || !view.must_report_delay(context.group, epoch)
             || view.own_report.delays.contains_key(&epoch)
             || context.are_shares_obsolete(state, epoch)
         {
