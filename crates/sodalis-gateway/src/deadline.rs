@@ -99,7 +99,7 @@ mod tests {
             ("upload_mbit_per_second = 13", None),
             ("upload_mbit_per_second = 12", Some("is 12, expected at least 13")),
             ("submission.upload_offset_ms = 2890", None),
-            ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 735")),
+            ("submission.upload_offset_ms = 2950", Some("is 360, expected at least 734")),
             ("submission.upload_offset_ms = 3000", Some("less than seal_deadline_ms = 3000")),
             ("submission = { upload_offset_ms = 5000, allow_late_upload = true }", None),
         ] {
