@@ -6,6 +6,23 @@ use nix::unistd::{Pid, getsid};
 use crate::support::{TestCluster, create_command, create_probes, list_prefixes, wait_until};
 
 #[test]
+fn leader_logs_each_failed_epoch_with_the_missing_group() {
+    let layout = sodalis_sketch::LayoutParameters::new_minimal();
+    let mut cluster = TestCluster::start_with_settings("", &layout, "--epoch-seconds 2");
+    ["c1", "c2", "c3"].into_iter().for_each(|name| cluster.kill_process(name));
+
+    let failure = format!("epoch {} failed", cluster.get_current_epoch() + 1);
+    wait_until("the leader of group a logs the failure", || {
+        let read_log =
+            |name| std::fs::read_to_string(cluster.get_process_path(name, "log")).unwrap();
+        let logs = ["a1", "a2", "a3"].map(read_log).concat();
+        let is_expected =
+            |line: &str| line.contains(&failure) && line.contains("group c does not answer");
+        logs.lines().any(is_expected).then_some(())
+    });
+}
+
+#[test]
 fn node_without_a_majority_reports_that_it_is_unhealthy() {
     let mut cluster = TestCluster::start_processes("");
     cluster.kill_process("a2");
