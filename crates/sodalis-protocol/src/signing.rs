@@ -14,7 +14,7 @@ use crate::{Consortium, Digest, Epoch, Party};
 
 const KEY_FILE_PREFIX: &str = "sodalis-signing-key-v1 ";
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hex_array")] pub [u8; 32]);
 
 impl PublicKey {

@@ -9,7 +9,9 @@ use crate::acceptance::{Acceptance, AcceptanceCertificate};
 use crate::agreement::{
     AgreementRecord, Certificate, Commit, Instance, Subject, Value, ViewStatement,
 };
-use crate::config::{GroupConfiguration, LayoutKey, MemberConfiguration, SignedConfiguration};
+use crate::config::{
+    GroupConfiguration, LayoutKey, MemberConfiguration, Proposal, SignedConfiguration,
+};
 use crate::epoch::{GroupState, Record, Roster, RosterNode};
 use crate::ledger::{
     AbortReason, ChainHead, Contribution, Decision, Entry, EntryApproval, Manifest, Outcome, Vote,
@@ -45,6 +47,7 @@ impl TestConsortium {
         change: impl FnOnce(&mut Configuration),
     ) -> Self {
         let groups = PerGroup::from_fn(groups, |group| GroupConfiguration {
+            operator_key: None,
             signing_key: derive_key(&Party::Group(group)).get_public_key(),
             authorities: Vec::new(),
             networks: vec!["127.0.0.0/8".parse().expect("the prefix is valid")],
@@ -69,6 +72,15 @@ impl TestConsortium {
         let keys =
             PerGroup::from_fn(configuration.get_groups(), |group| derive_key(&Party::Group(group)));
         SignedConfiguration::sign_locally(configuration, keys.map_values(|key| key))
+    }
+
+    /// Signs with the first key of each group in `configuration`.
+    pub fn sign_proposal(configuration: Configuration) -> Proposal {
+        let mut proposal = Proposal::new(configuration);
+        for group in proposal.configuration.get_groups() {
+            proposal.sign(&derive_key(&Party::Group(group)));
+        }
+        proposal
     }
 
     pub fn get_member_name(index: usize) -> Name {

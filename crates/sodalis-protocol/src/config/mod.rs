@@ -3,6 +3,8 @@
 mod detection;
 mod hashing;
 mod history;
+mod pool;
+mod proposal;
 mod timing;
 mod version1;
 mod version2;
@@ -19,6 +21,11 @@ pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefi
 use hashing::HASH_VERSION;
 pub(crate) use history::deduplicate_addresses;
 pub use history::{Consortium, SignedConfiguration};
+pub use pool::{
+    ListProposals, MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, ProposalPool, SubmitProposal,
+    merge_proposal, select_signed_proposal,
+};
+pub use proposal::{Proposal, Signer};
 pub use timing::{ClockKind, Timing};
 
 use crate::ids::generate_random_bytes;
@@ -55,7 +62,7 @@ pub struct Configuration {
     pub base_version: Option<u32>,
     /// The first epoch that this version governs.
     pub first_epoch: Epoch,
-    /// Makes this version a handover: the group was lost, and `groups` names its successor.
+    /// The group that gets a new operator, whose keys `groups` names.
     pub replaced_group: Option<GroupId>,
     /// How many /24s of IPv4, and /48s of IPv6, each member draws from its unused space.
     pub monitored_prefix_count: usize,
@@ -74,6 +81,8 @@ pub struct Configuration {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GroupConfiguration {
+    /// See [`Self::get_operator_key`].
+    pub operator_key: Option<PublicKey>,
     pub signing_key: PublicKey,
     /// The PEM certificates of the authorities that issue the group's TLS certificates.
     pub authorities: Vec<String>,
@@ -82,6 +91,14 @@ pub struct GroupConfiguration {
     /// The prefixes that contain all of the group's nodes. Nobody connects to another address that
     /// the group names, so it cannot make a member probe the member's own network.
     pub networks: Vec<IpNet>,
+}
+
+impl GroupConfiguration {
+    /// Returns the long-term key, which signs proposals and checkpoints, and which members approve.
+    /// Until a group has an `operator_key`, its `signing_key` has that role too.
+    pub fn get_operator_key(&self) -> PublicKey {
+        self.operator_key.unwrap_or(self.signing_key)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -183,7 +200,14 @@ impl Configuration {
     /// version is the first or replaces the group.
     pub fn get_approving_key(&self, group: GroupId, base: Option<&Self>) -> PublicKey {
         let base = base.filter(|_| self.replaced_group != Some(group));
-        base.unwrap_or(self).groups[group].signing_key
+        base.unwrap_or(self).groups[group].get_operator_key()
+    }
+
+    /// Returns the groups that this version adds to `parent`, or hands over to a successor.
+    pub fn list_new_operators(&self, parent: &Self) -> GroupSet {
+        let is_new =
+            |&id: &GroupId| self.replaced_group == Some(id) || parent.groups.get(id).is_none();
+        self.get_groups().into_iter().filter(is_new).collect()
     }
 
     /// Returns the fingerprint that the groups sign.
@@ -239,8 +263,7 @@ impl Configuration {
             .map_err(|cause| self.create_error(cause))
     }
 
-    fn check_position(&self, history: Option<&Consortium>) -> Result<(), String> {
-        let previous = history.map(Consortium::get_latest);
+    fn check_parent(&self, previous: Option<&Self>) -> Result<(), String> {
         let expected_version = previous.map_or(1, |previous| previous.version + 1);
         if self.version != expected_version {
             return Err(format!("expected version {expected_version}"));
@@ -249,6 +272,11 @@ impl Configuration {
         if self.previous_hash != expected_hash {
             return Err(format!("previous_hash must be {expected_hash}"));
         }
+        Ok(())
+    }
+
+    fn check_position(&self, history: Option<&Consortium>) -> Result<(), String> {
+        self.check_parent(history.map(Consortium::get_latest))?;
         if let Some(base) = self.base_version.filter(|base| !(1..self.version).contains(base)) {
             return Err(format!("base_version {base} is not an earlier version"));
         }
@@ -261,21 +289,30 @@ impl Configuration {
                 "first_epoch must be after {first_epoch}, that of version {version}"
             ));
         }
+        if self.get_groups() != base.get_groups() {
+            return Err(format!(
+                "the groups must remain {}, unless the ledger records the version",
+                base.get_groups()
+            ));
+        }
+        self.check_changes(base)
+    }
+
+    fn check_changes(&self, base: &Self) -> Result<(), String> {
         let get_fixed_fields = |Self { consortium_id, timing, .. }: &Self| {
             (*consortium_id, timing.clock, timing.epoch_seconds)
         };
         if get_fixed_fields(self) != get_fixed_fields(base) {
             return Err("consortium_id, clock and epoch_seconds cannot change".to_owned());
         }
-        if self.get_groups() != base.get_groups() {
-            return Err(format!(
-                "the groups must remain {}, because their number is fixed at the founding",
-                base.get_groups()
-            ));
-        }
-        match self.replaced_group {
-            Some(id) if self.groups[id].signing_key == base.groups[id].signing_key => {
+        let Some(id) = self.replaced_group else { return Ok(()) };
+        match (base.groups.get(id), &self.groups[id]) {
+            (None, _) => Err(format!("group {id} is new, so it cannot be replaced")),
+            (Some(old), new) if old.signing_key == new.signing_key => {
                 Err(format!("the successor of group {id} needs its own signing_key"))
+            }
+            (Some(old), new) if old.get_operator_key() == new.get_operator_key() => {
+                Err(format!("the successor of group {id} needs its own operator_key"))
             }
             _ => Ok(()),
         }
@@ -352,6 +389,11 @@ impl Configuration {
         for party in self.get_groups().into_iter().map(Party::Group).chain(members) {
             if !signing_keys.insert(self.find_signing_key(&party).map(|key| key.0)) {
                 return Err(format!("{party} has the signing_key of another party"));
+            }
+        }
+        for (id, group) in self.groups.iter_by_group() {
+            if group.operator_key.is_some_and(|key| !signing_keys.insert(Some(key.0))) {
+                return Err(format!("the operator_key of group {id} is listed twice"));
             }
         }
         let mut authorities = BTreeSet::new();

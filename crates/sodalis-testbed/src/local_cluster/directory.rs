@@ -172,6 +172,7 @@ impl ClusterDirectory {
         let groups = PerGroup::from_fn(specification.groups, |group| {
             let party = Party::Group(group);
             GroupConfiguration {
+                operator_key: None,
                 networks: self.list_networks(&party),
                 signing_key: keys[&party].signing_key.get_public_key(),
                 authorities: vec![keys[&party].authority.certificate_pem.clone()],

@@ -215,8 +215,13 @@ fn apply_changes(
         ensure!(seen_parties.insert(party.clone()), "two public files are for {party}");
         match party {
             Party::Group(id) => {
-                groups[id] =
-                    Some(GroupConfiguration { signing_key, authorities, endpoints, networks })
+                groups[id] = Some(GroupConfiguration {
+                    operator_key: None,
+                    signing_key,
+                    authorities,
+                    endpoints,
+                    networks,
+                })
             }
             Party::Member(name) => {
                 drop(members.insert(name, MemberConfiguration { signing_key, authorities }))
