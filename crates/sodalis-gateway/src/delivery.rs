@@ -9,16 +9,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use futures::stream::BoxStream;
 use sodalis_protocol::submission::Receipt;
 use sodalis_protocol::{Epoch, LossCause, Signed};
-use sodalis_submitter::{Inclusion, Submission, SubmissionRecord, SubmissionState, UploadSender};
+use sodalis_submitter::{Inclusion, Submission, SubmissionRecord, SubmissionState, UploadProgress, UploadSender};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Gateway;
-use super::outbox::{Alarm, Outbox, RecordChange};
+use super::outbox::{Alarm, Outbox, RecordChange, StoredSubmission};
 use super::results::LEDGER_RETRY_DELAY;
 
 /// How long uploads continue after finalization, to collect outstanding receipts and refusals.
@@ -27,9 +27,18 @@ const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const FINAL_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The shares are stored only if their upload takes longer, from its header on. They would be nine
+/// tenths of a healthy epoch's disk writes; see `journal/outbox-writes.md`.
+const SHARE_WRITE_DELAY: Duration = Duration::from_millis(500);
 
 /// Polling it drives an upload. It may be polled after its end.
 pub(super) type ReceiptStream = BoxStream<'static, Signed<Receipt>>;
+
+/// An upload whose header has been sent.
+pub(super) struct RunningUpload {
+    pub receipts: ReceiptStream,
+    pub progress: watch::Receiver<UploadProgress>,
+}
 
 impl Gateway {
     /// [`Self::find_submission`] that, for a final epoch, waits until the state is fixed. Receipts
@@ -93,35 +102,49 @@ impl Gateway {
         &self,
         submission: Submission,
         record: SubmissionRecord,
-        receipts: ReceiptStream,
+        RunningUpload { receipts, mut progress }: RunningUpload,
     ) {
-        // The record comes first, because its losses cannot be derived from the shares.
-        let change = RecordChange::Open(record.clone());
-        // A job that waits for a hung disk must not keep the shares.
-        let (epoch, submission) = (record.epoch, Arc::new(submission));
-        let weak_submission = Arc::downgrade(&submission);
-        // A later process could not tell shares of a false time from those of their epoch.
+        let (epoch, change) = (record.epoch, RecordChange::Open(record.clone()));
+        // A later process could not tell a submission of a false time from that of its epoch.
         let is_resumable = self.is_time_confirmed();
+        let header = is_resumable.then(|| submission.header.clone());
+        // The record comes first, because its losses cannot be derived from the header.
         let write_files = move |outbox: &Outbox| {
             let record_result = outbox.write_record(change);
-            let submission = weak_submission.upgrade().filter(|_| is_resumable);
-            submission.map_or(Ok(()), |it| outbox.write_shares(&it)).and(record_result)
+            header.map_or(Ok(()), |it| outbox.write_header(&it)).and(record_result)
         };
-        let storage = async move {
-            let mut write = std::pin::pin!(self.update_outbox(epoch, write_files));
-            tokio::select! {
-                biased;
-                () = &mut write => return,
-                () = self.wait_until_obsolete(epoch) => drop(submission),
+        let share_storage = async move {
+            let delivery = progress.wait_for(UploadProgress::is_delivered);
+            if timeout(SHARE_WRITE_DELAY, delivery).await.is_err() && is_resumable {
+                self.store_shares(submission).await;
             }
-            write.await;
         };
-        self.deliver_submission(record, Some(receipts), storage).await;
+        let record_storage = self.update_outbox(epoch, write_files);
+        self.deliver_submission(record, Some(receipts), record_storage, share_storage).await;
     }
 
-    fn resend_submission(&self, submission: Submission) -> ReceiptStream {
-        let (sender, receipts) = self.start_upload(submission.header.epoch);
-        sender.send_submission(&submission);
+    async fn store_shares(&self, submission: Submission) {
+        // A job that waits for a hung disk must not keep the shares.
+        let (epoch, submission) = (submission.header.epoch, Arc::new(submission));
+        let weak_submission = Arc::downgrade(&submission);
+        let write_shares = move |outbox: &Outbox| {
+            weak_submission.upgrade().map_or(Ok(()), |it| outbox.write_shares(&it))
+        };
+        let mut write = std::pin::pin!(self.update_outbox(epoch, write_shares));
+        tokio::select! {
+            biased;
+            () = self.wait_until_obsolete(epoch) => drop(submission),
+            () = &mut write => return,
+        }
+        write.await;
+    }
+
+    fn resend_submission(&self, submission: StoredSubmission) -> ReceiptStream {
+        let (sender, receipts) = self.start_upload(submission.get_epoch());
+        match submission {
+            StoredSubmission::Complete(submission) => sender.send_submission(&submission),
+            StoredSubmission::Header(header) => sender.send_header(header),
+        }
         receipts
     }
 
@@ -129,16 +152,16 @@ impl Gateway {
     pub(super) async fn resume_delivery(self: Arc<Self>, epoch: Epoch) {
         let (outbox, consortium) = (self.outbox.clone(), self.get_consortium());
         let read_files =
-            move || (outbox.read_shares(epoch, &consortium), outbox.read_record(epoch));
+            move || (outbox.read_submission(epoch, &consortium), outbox.read_record(epoch));
         let (submission, record) = self.host.run_blocking(read_files).await;
         let report_error = |error: anyhow::Error| {
             tracing::error!(epoch = epoch.0, "discarding a file of the outbox: {error:#}");
         };
         let submission = submission.map_err(report_error).ok().flatten();
         let record = record.map_err(|error| report_error(error.into())).ok().flatten();
-        let Some(record) = record.or_else(|| submission.as_ref().map(SubmissionRecord::new)) else {
+        let Some(record) = record.or_else(|| submission.as_ref()?.derive_record()) else {
             let remove_files = move |outbox: &Outbox| {
-                outbox.remove_shares(epoch).and_then(|()| outbox.remove_open_record(epoch))
+                outbox.remove_submission(epoch).and_then(|()| outbox.remove_open_record(epoch))
             };
             return self.update_outbox(epoch, remove_files).await;
         };
@@ -147,15 +170,16 @@ impl Gateway {
             && matches!(record.get_state(), SubmissionState::Pending | SubmissionState::Secured);
         let submission = submission.filter(|_| is_open);
         let receipts = submission.map(|submission| self.resend_submission(submission));
-        self.deliver_submission(record, receipts, async {}).await;
+        self.deliver_submission(record, receipts, async {}, async {}).await;
     }
 
-    /// `storage` writes `record` and the shares to the outbox.
+    /// `record_storage` writes `record` and the header to the outbox, and `share_storage` the shares.
     async fn deliver_submission(
         &self,
         record: SubmissionRecord,
         receipts: Option<ReceiptStream>,
-        storage: impl Future<Output = ()>,
+        record_storage: impl Future<Output = ()>,
+        share_storage: impl Future<Output = ()>,
     ) {
         let epoch = record.epoch;
         self.open_records.lock().insert(epoch, Some(record.clone()));
@@ -165,23 +189,22 @@ impl Gateway {
                 self.collect_receipts(receipts, sender).await;
             }
         };
+        let record_storage = record_storage.shared();
         let deletion = async {
+            futures::join!(record_storage.clone(), share_storage);
             self.wait_until_obsolete(epoch).await;
-            self.update_outbox(epoch, move |outbox| outbox.remove_shares(epoch)).await;
+            self.update_outbox(epoch, move |outbox| outbox.remove_submission(epoch)).await;
         };
         // A receipt is shown only once it is durable, or its write has failed.
         let publication = async {
+            record_storage.clone().await;
             while updates.changed().await.is_ok() {
                 let record = updates.borrow_and_update().clone();
                 self.store_record(epoch, RecordChange::Open(record.clone())).await;
                 self.open_records.lock().insert(epoch, Some(record));
             }
         };
-        let disk_changes = async {
-            storage.await;
-            futures::join!(deletion, publication);
-        };
-        futures::join!(upload, disk_changes);
+        futures::join!(upload, deletion, publication);
         let record = updates.borrow().clone();
         self.audit_submission(record).await;
         self.open_records.lock().remove(&epoch);

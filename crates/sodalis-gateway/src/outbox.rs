@@ -1,9 +1,9 @@
 //! The gateway's files about its own submissions. Every function blocks on the disk.
 //!
-//! `outbox-v1/` holds the shares and the record of each epoch that is not final. At finalization
-//! the shares are deleted, and the record moves to `submissions-v1/`. A damaged record or alarm is
-//! set aside, and then counts as absent. A change that fails stays in memory until
-//! [`Outbox::retry_failed_changes`] succeeds.
+//! `outbox-v1/` holds the header and the record of each epoch that is not final, and the shares of a
+//! slow upload. At finalization the record moves to `submissions-v1/`, and the rest is deleted.
+//! A damaged record or alarm is set aside, and then counts as absent. A change that fails stays in
+//! memory until [`Outbox::retry_failed_changes`] succeeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -17,7 +17,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{Disk, ignore_not_found, read_json_file, write_durably, write_json_file};
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::{Consortium, Epoch};
+use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::submission::SubmissionHeader;
+use sodalis_protocol::{Consortium, Epoch, Signed};
 use sodalis_submitter::{Submission, SubmissionRecord, Violation};
 use zeroize::Zeroizing;
 
@@ -25,7 +27,7 @@ const OUTBOX_DIRECTORY: &str = "outbox-v1";
 const ARCHIVE_DIRECTORY: &str = "submissions-v1";
 const ALARM_DIRECTORY: &str = "alarms-v1";
 const FIRST_EPOCH_PATH: &str = "first-epoch-v1.json";
-const SHARES_FORMAT_TAG: &[u8] = b"sodalis outbox 3\n";
+const FORMAT_TAG: &[u8] = b"sodalis outbox 3\n";
 
 /// The evidence of a [`Violation`], which anyone with `consortium.toml` can verify.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +48,25 @@ impl RecordChange {
     fn get_record(&self) -> &SubmissionRecord {
         let (Self::Open(record) | Self::Final(record, _)) = self;
         record
+    }
+}
+
+/// What an earlier process has left of a submission.
+pub(super) enum StoredSubmission {
+    Complete(Submission),
+    /// It suffices to certify shards that have arrived, and to collect the receipts.
+    Header(Signed<SubmissionHeader>),
+}
+
+impl StoredSubmission {
+    pub fn get_epoch(&self) -> Epoch {
+        let (Self::Complete(Submission { header, .. }) | Self::Header(header)) = self;
+        header.epoch
+    }
+
+    pub fn derive_record(&self) -> Option<SubmissionRecord> {
+        let Self::Complete(submission) = self else { return None };
+        Some(SubmissionRecord::new(submission))
     }
 }
 
@@ -120,27 +141,42 @@ impl Outbox {
         self.list_epochs(OUTBOX_DIRECTORY)
     }
 
+    pub fn write_header(&self, header: &Signed<SubmissionHeader>) -> io::Result<()> {
+        let parts = [FORMAT_TAG, &encode_value(header)];
+        write_durably(&*self.disk, &get_header_path(header.epoch), &parts)
+    }
+
     pub fn write_shares(&self, submission: &Submission) -> io::Result<()> {
         let parts = submission.encode_parts();
         let parts =
-            Vec::from_iter([SHARES_FORMAT_TAG].into_iter().chain(parts.iter().map(Bytes::as_ref)));
+            Vec::from_iter([FORMAT_TAG].into_iter().chain(parts.iter().map(Bytes::as_ref)));
         write_durably(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
     }
 
-    pub fn read_shares(
+    pub fn read_submission(
         &self,
         epoch: Epoch,
         consortium: &Consortium,
-    ) -> anyhow::Result<Option<Submission>> {
-        let path = get_shares_path(epoch);
-        let Some(bytes) = ignore_not_found(self.disk.read_file(&path))? else { return Ok(None) };
-        let bytes = Bytes::from_owner(Zeroizing::new(bytes));
-        ensure!(bytes.starts_with(SHARES_FORMAT_TAG), "{path} is damaged, or from another release");
-        Submission::decode_bytes(bytes.slice(SHARES_FORMAT_TAG.len()..), consortium).map(Some)
+    ) -> anyhow::Result<Option<StoredSubmission>> {
+        if let Some(bytes) = self.read_tagged_file(&get_shares_path(epoch))? {
+            return Ok(Some(StoredSubmission::Complete(Submission::decode_bytes(bytes, consortium)?)));
+        }
+        let Some(bytes) = self.read_tagged_file(&get_header_path(epoch))? else { return Ok(None) };
+        let header: Signed<SubmissionHeader> = decode_value(&bytes)?;
+        header.validate_header(consortium)?;
+        Ok(Some(StoredSubmission::Header(header)))
     }
 
-    pub fn remove_shares(&self, epoch: Epoch) -> io::Result<()> {
-        let result = ignore_not_found(self.disk.remove_file(&get_shares_path(epoch))).map(drop);
+    fn read_tagged_file(&self, path: &str) -> anyhow::Result<Option<Bytes>> {
+        let Some(bytes) = ignore_not_found(self.disk.read_file(path))? else { return Ok(None) };
+        let bytes = Bytes::from_owner(Zeroizing::new(bytes));
+        ensure!(bytes.starts_with(FORMAT_TAG), "{path} is damaged, or from another release");
+        Ok(Some(bytes.slice(FORMAT_TAG.len()..)))
+    }
+
+    pub fn remove_submission(&self, epoch: Epoch) -> io::Result<()> {
+        let result = ([get_shares_path(epoch), get_header_path(epoch)].iter())
+            .try_for_each(|path| ignore_not_found(self.disk.remove_file(path)).map(drop));
         let mut failed_changes = self.failed_changes.lock();
         failed_changes.undeleted_shares.remove(&epoch);
         result.inspect_err(|error| {
@@ -180,7 +216,7 @@ impl Outbox {
 
     pub fn retry_failed_changes(&self) -> io::Result<()> {
         let epochs = self.failed_changes.lock().undeleted_shares.clone();
-        let deletion = epochs.into_iter().try_for_each(|epoch| self.remove_shares(epoch));
+        let deletion = epochs.into_iter().try_for_each(|epoch| self.remove_submission(epoch));
         loop {
             let _guard = self.record_lock.lock();
             let Some(change) = self.failed_changes.lock().records.values().next().cloned() else {
@@ -223,7 +259,7 @@ impl Outbox {
     fn list_epochs(&self, directory: &str) -> io::Result<BTreeSet<Epoch>> {
         let parse_epoch = |name: &String| {
             let (number, extension) = name.split_once('.')?;
-            number.parse().ok().filter(|_| matches!(extension, "json" | "shares")).map(Epoch)
+            number.parse().ok().filter(|_| matches!(extension, "json" | "header" | "shares")).map(Epoch)
         };
         Ok(self.disk.list_directory(directory)?.iter().filter_map(parse_epoch).collect())
     }
@@ -247,6 +283,10 @@ impl Outbox {
             result => result,
         }
     }
+}
+
+fn get_header_path(epoch: Epoch) -> String {
+    format!("{OUTBOX_DIRECTORY}/{epoch}.header")
 }
 
 fn get_shares_path(epoch: Epoch) -> String {

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Gateway;
 use super::abstention::AbstentionCause;
-use super::delivery::ReceiptStream;
+use super::delivery::RunningUpload;
 use super::priority_sources::prioritize_new_sources;
 
 /// What an upload needs that does not depend on the report.
@@ -116,7 +116,7 @@ impl Gateway {
         {
             prepared = self.prepare_upload(epoch);
         }
-        let (built, receipts) = match self.run_slots(&mut prepared, closed_epoch.shared()).await {
+        let (built, upload) = match self.run_slots(&mut prepared, closed_epoch.shared()).await {
             Ok(sent) => sent,
             Err(cause) => return self.abstain_from_epoch(epoch, cause).await,
         };
@@ -137,7 +137,7 @@ impl Gateway {
                 );
             }
         });
-        self.start_delivery(submission, record, receipts).await;
+        self.start_delivery(submission, record, upload).await;
     }
 
     /// Returns the submission whose header it has sent, or why there is none.
@@ -145,7 +145,7 @@ impl Gateway {
         self: &Arc<Self>,
         PreparedUpload { builder, upload, .. }: &mut PreparedUpload,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
-    ) -> Result<(Box<BuiltSubmission>, ReceiptStream), AbstentionCause> {
+    ) -> Result<(Box<BuiltSubmission>, RunningUpload), AbstentionCause> {
         let epoch = builder.epoch;
         let close_time = self.clock.convert_to_instant(builder.consortium.get_close_millis(epoch));
         let first_shard = Arc::new(Once::new());
@@ -182,11 +182,12 @@ impl Gateway {
                     UploadAction::Send(UploadPart { shard_index, shard, completion }) => {
                         sender.send_shard(shard_index, shard);
                         if let Some(built) = completion {
-                            sender.send_header(built.submission.header.clone());
+                            let progress = sender.watch_progress();
+ sender.send_header(built.submission.header.clone());
                             if !is_late {
                                 *self.missed_late_slot_count.lock() = 0;
                             }
-                            return Ok((built, receipts));
+                            return Ok((built, RunningUpload { receipts, progress }));
                         }
                     }
                     UploadAction::Rebuild => {

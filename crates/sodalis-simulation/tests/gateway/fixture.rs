@@ -218,8 +218,12 @@ impl Fixture {
     }
 
     pub fn has_shares(&self, epoch: Epoch) -> bool {
+        self.has_outbox_file(epoch, "shares")
+    }
+
+    pub fn has_outbox_file(&self, epoch: Epoch, extension: &str) -> bool {
         let files = self.get_machine("m01").file_system.lock().list_files();
-        files.contains(&format!("outbox-v1/{epoch}.shares"))
+        files.contains(&format!("outbox-v1/{epoch}.{extension}"))
     }
 
     /// Sleeps until `offset_millis` after the close of `epoch`, in true time.

@@ -212,16 +212,16 @@ fn gateway_that_restarts_after_the_close_resends_its_submission_or_abstains_at_o
             let fixture = Fixture::start_servers(&world, |_| {});
             fixture.sleep_until(FIRST_EPOCH, crash_millis).await;
             fixture.get_machine("m01").cut_power();
-            let has_shares = fixture.has_shares(FIRST_EPOCH);
+            let is_resumable = fixture.has_outbox_file(FIRST_EPOCH, "header");
             fixture.get_machine("m01").start_process();
             fixture.sleep_until(FIRST_EPOCH, crash_millis + 200).await;
             let abstention_count = fixture.state.lock().abstentions.len();
-            assert_eq!(abstention_count, if has_shares { 0 } else { 3 }, "seed={seed}");
+            assert_eq!(abstention_count, if is_resumable { 0 } else { 3 }, "seed={seed}");
             fixture.sleep_until(FIRST_EPOCH + 1, 1000).await;
 
             let mut uploads = fixture.list_uploads(FIRST_EPOCH);
             uploads.dedup_by_key(|upload| upload.submission_id);
-            assert!((usize::from(has_shares)..=1).contains(&uploads.len()), "seed={seed}");
+            assert!((usize::from(is_resumable)..=1).contains(&uploads.len()), "seed={seed}");
             assert_eq!(list_carried_epochs(&fixture, FIRST_EPOCH + 1), [1]);
         });
     }

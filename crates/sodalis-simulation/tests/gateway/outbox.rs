@@ -55,9 +55,25 @@ fn losses_and_receipts_of_a_pending_submission_survive_a_power_loss() {
 }
 
 #[test]
-fn gateway_that_restarts_without_any_group_deletes_its_shares() {
+fn shares_of_a_prompt_upload_never_reach_the_disk() {
     run_simulation(0, async |world| {
         let fixture = Fixture::start_servers(&world, |_| {});
+        for offset_millis in (0..3000).step_by(10) {
+            fixture.sleep_until(FIRST_EPOCH, offset_millis).await;
+            assert!(!fixture.has_shares(FIRST_EPOCH), "offset_millis={offset_millis}");
+        }
+        assert!(fixture.has_outbox_file(FIRST_EPOCH, "header"));
+        fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
+        fixture.sleep_until(FIRST_EPOCH, 3200).await;
+        assert!(!fixture.has_outbox_file(FIRST_EPOCH, "header"));
+    });
+}
+
+#[test]
+fn gateway_that_restarts_without_any_group_deletes_its_shares() {
+    run_simulation(0, async |world| {
+        let stall = [("a", Behavior::Stall)];
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
         fixture.sleep_until(FIRST_EPOCH, 1000).await;
         for machine in world.list_machines() {
             machine.kill_process();

@@ -42,7 +42,8 @@ fn state_needs_three_valid_acceptances_or_two_refusals() {
 #[test]
 fn finalization_deletes_the_shares_and_keeps_the_receipts() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start_servers(&world, |_| {});
+        let delay = [("a", Behavior::Delay(Duration::from_millis(600)))];
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(delay));
         fixture.sleep_until(FIRST_EPOCH, 1000).await;
         assert!(fixture.has_shares(FIRST_EPOCH));
         fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;

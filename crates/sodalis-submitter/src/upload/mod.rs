@@ -54,7 +54,10 @@ pub struct Uploader {
 }
 
 /// Hands the parts of one submission to its upload. No method blocks.
-pub struct UploadSender(Vec<mpsc::UnboundedSender<Input>>);
+pub struct UploadSender {
+    inputs: Vec<mpsc::UnboundedSender<Input>>,
+    progress: watch::Receiver<UploadProgress>,
+}
 
 impl UploadSender {
     pub fn send_shard(&mut self, index: usize, shard: SplitShard) {
@@ -74,9 +77,13 @@ impl UploadSender {
         self.send_header(submission.header.clone());
     }
 
+    pub fn watch_progress(&self) -> watch::Receiver<UploadProgress> {
+        self.progress.clone()
+    }
+
     fn send_input(&self, input: Input) {
         // A group's upload may have ended already.
-        self.0.iter().for_each(|sender| drop(sender.send(input.clone())));
+        self.inputs.iter().for_each(|sender| drop(sender.send(input.clone())));
     }
 }
 
@@ -167,7 +174,8 @@ impl Uploader {
             (sender, driver.run_upload(inputs))
         };
         let (senders, uploads): (_, FuturesUnordered<_>) = groups.iter().map(start_driver).unzip();
-        (UploadSender(senders), uploads.filter_map(std::future::ready))
+        let sender = UploadSender { inputs: senders, progress: progress.subscribe() };
+        (sender, uploads.filter_map(std::future::ready))
     }
 
     /// Uploads until every group has committed the certificate, or has given its final answer.

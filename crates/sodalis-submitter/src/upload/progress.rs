@@ -55,6 +55,13 @@ impl UploadProgress {
         self.acceptances.contains_key(&group) || self.certified_groups.contains(&group)
     }
 
+    /// Returns whether a triple has committed the certificate, or has given its final answer. A group
+    /// that then lacks the shares can fetch them from the others.
+    pub fn is_delivered(&self) -> bool {
+        let groups = self.certified_groups.iter().chain(&*self.finished_groups);
+        groups.copied().collect::<GroupSet>().list_triples().next().is_some()
+    }
+
     /// Returns whether an upload to `groups` can achieve nothing more before the manifest is decided.
     /// A certificate needs `quorum` acceptances.
     pub(super) fn is_settled(&self, groups: GroupSet, quorum: usize) -> bool {

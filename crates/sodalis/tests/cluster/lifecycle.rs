@@ -9,7 +9,7 @@ use crate::support::{TestCluster, create_command, create_probes, list_prefixes, 
 fn leader_logs_each_failed_epoch_with_the_missing_group() {
     let layout = sodalis_sketch::LayoutParameters::new_minimal();
     let mut cluster = TestCluster::start_with_settings("", &layout, "--epoch-seconds 2");
-    ["c1", "c2", "c3"].into_iter().for_each(|name| cluster.kill_process(name));
+    cluster.kill_between_epochs(&["c1", "c2", "c3"]);
 
     let failure = format!("epoch {} failed", cluster.get_current_epoch() + 1);
     wait_until("the leader of group a logs the failure", || {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::{GroupId, GroupSet};
@@ -68,11 +70,20 @@ fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
 fn a_gateway_deletes_its_outbox_entry_and_keeps_its_files_private() {
     let cluster = TestCluster::start_processes("");
     let data_directory = &cluster.get_process("m01").data_dir;
+    let signal_nodes = |signal| {
+        for name in ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"] {
+            kill(Pid::from_raw(cluster.get_process(name).pid as i32), signal).unwrap();
+        }
+    };
+    // Only the shares of a slow upload are stored.
+    cluster.wait_for_contributors(5);
+    signal_nodes(Signal::SIGSTOP);
     let (epoch, shares) = wait_until("the outbox holds shares", || {
         let epoch = cluster.get_current_epoch().get_previous()?;
         Some((epoch, fs::read(data_directory.join(format!("outbox-v1/{epoch}.shares"))).ok()?))
     });
 
+    signal_nodes(Signal::SIGCONT);
     cluster.wait_for_result(epoch);
 
     let last_seed = &shares[shares.len() - SEED_RANGE.len()..];

@@ -121,6 +121,21 @@ impl TestCluster {
         self.stop_process(name, Signal::SIGKILL);
     }
 
+    /// Kills the processes `names` while every closed epoch is final. A group that stops after two
+    /// votes for a result stalls a ledger of three groups, instead of failing its epochs.
+    pub fn kill_between_epochs(&mut self, names: &[&str]) {
+        wait_until("the processes have ended before the next close", || {
+            let closed_epoch = self.get_current_epoch();
+            self.wait_for_result(closed_epoch);
+            names.iter().for_each(|name| self.kill_process(name));
+            if self.get_current_epoch() == closed_epoch + 1 {
+                return Some(());
+            }
+            names.iter().for_each(|name| self.spawn_process(name, &[]));
+            None
+        });
+    }
+
     /// Sends `signal` to the process `name`, and waits until it has ended.
     pub fn stop_process(&mut self, name: &str, signal: Signal) {
         let pid = self.get_process(name).pid;
