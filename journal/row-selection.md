@@ -23,7 +23,7 @@ Sharing the ties alone does little, because members disagree about the weights. 
 
 A bot waits 7.6 epochs on average for its turn. If 1% of the bots change in each epoch, about 7% of the current ones are therefore unlisted at any time, by calculation. A perfect round robin would hardly be better.
 
-The members need a shared notion of "new", and the ledger has one: a /24 is released at once, even without a row. So the /24s that the latest result has without a row, and the one before it lacks, precede the ring. With that, 99.0% of the current hosts are named at 1% churn. They take at most a quarter of the /24 rows of all shards together. By calculation, they can still stop the ring if they are concentrated in one shard, or if 16,384 new /24s in every epoch each have four /28s. A member's own history was no option: the order would then show a prober whether the member had seen a source before.
+The members need a shared notion of "new", and the ledger has one: a /24 is released at once, even without a row. So the /24s that the latest result has without a row, and the one before it lacks, precede the ring. With that, 99.0% of the current hosts are named at 1% churn. They take at most a quarter of the /24 rows of each shard. The first version had one limit for all shards, so new sources in one shard could take all its rows. By calculation, they can still stop the ring if 16,384 new /24s in every epoch each have four /28s. A member's own history was no option: the order would then show a prober whether the member had seen a source before.
 
 A gateway computes that set before the close, and never waits for it. A member that lacks the latest result uses the ring alone.
 

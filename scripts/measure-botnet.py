@@ -13,6 +13,7 @@ import signal
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -34,6 +35,10 @@ DATAGRAMS_PER_SEND = 40
 UDP_SEGMENT = 103
 # A new bot's probes, which reach the scan threshold. Afterwards it sends one in each epoch.
 FIRST_PROBE_COUNT = 6
+# The first hosts are never replaced, and send this many probes in each epoch.
+HEAVY_HOST_COUNT, HEAVY_PROBE_COUNT = 200, 300
+FIREWALL_SAMPLE_SIZE = 4000
+IP_PKTINFO = 8
 
 
 def read_config(directory: Path) -> dict[str, Any]:
@@ -47,6 +52,26 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def sleep_until(unix_seconds: float) -> None:
     time.sleep(max(0, unix_seconds - time.time()))
+
+
+def measure_dropped_percent(sources: Addresses) -> float:
+    """Sends a datagram from each source to a socket on loopback, through the firewall."""
+    received_count = 0
+    with socket.socket(type=socket.SOCK_DGRAM) as endpoint:
+        endpoint.setsockopt(socket.SOL_IP, socket.IP_TRANSPARENT, 1)
+        endpoint.bind(("127.0.0.1", 0))
+        for source in sources.tolist():
+            control = (socket.SOL_IP, IP_PKTINFO, bytes(4) + source.to_bytes(4) + bytes(4))
+            endpoint.sendmsg([b"x"], [control], 0, endpoint.getsockname())
+            with suppress(BlockingIOError):
+                while endpoint.recv(1, socket.MSG_DONTWAIT):
+                    received_count += 1
+    return 100 - 100 * received_count / len(sources)
+
+
+def read_process_counter(process_id: int, file_name: str, key: str) -> int:
+    text = Path(f"/proc/{process_id}/{file_name}").read_text()
+    return int(re.findall(rf"^{key}:\s*(\d+)", text, re.MULTILINE)[0])
 
 
 class Botnet:
@@ -65,9 +90,11 @@ class Botnet:
 
     def send_epoch(self, epoch: int, active_fraction: float) -> None:
         """Replaces 1% of the hosts, and sends the probes between seconds 4 and 9 of `epoch`."""
-        replaced = self.random.choice(len(self.hosts), len(self.hosts) // 100, replace=False)
+        light_indexes = np.arange(HEAVY_HOST_COUNT, len(self.hosts))
+        replaced = self.random.choice(light_indexes, len(self.hosts) // 100, replace=False)
         self.hosts[replaced], self.probe_counts[replaced] = self.draw_hosts(len(replaced)), 0
         counts = np.maximum(1, FIRST_PROBE_COUNT - self.probe_counts)
+        counts[:HEAVY_HOST_COUNT] = HEAVY_PROBE_COUNT
         counts[int(len(counts) * active_fraction) :] = 0
         self.probe_counts += counts
         datagrams = self.encode_datagrams(np.repeat(self.hosts, counts))
@@ -100,14 +127,17 @@ class Benchmark:
         self.outputs = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         self.samples: dict[str, list[float]] = defaultdict(list)
         self.stream_times: dict[int, list[float]] = defaultdict(list)
+        self.results: dict[int, Any] = {}
+        self.routes: set[str] = set()
         gateways = self.create_cluster()
         self.address = parse_address(read_config(gateways[0])["http_listen"])
         listeners = [read_config(path)["collector"]["listen"][0] for path in gateways[:3]]
         self.botnet = Botnet(options.hosts, [parse_address(text) for text in listeners])
         cpus = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, cpus[:2])
-        self.gateway_id = self.start_role("gateway", gateways[0])
-        os.sched_setaffinity(0, cpus[2:])
+        os.sched_setaffinity(0, cpus[-2:])
+        self.process_ids = {"bird": self.start_bird()} if options.bird_entries else {}
+        self.process_ids["gateway"] = self.start_role("gateway", gateways[0])
+        os.sched_setaffinity(0, cpus[:-2])
         for path in gateways[1:]:
             self.start_role("gateway", path)
         for path in self.directory.glob("cluster/aggregators/*"):
@@ -130,23 +160,58 @@ class Benchmark:
                 format = "nftables"
                 path = "{self.outputs}/rules"
                 command = ["nft", "-f", "{self.outputs}/rules"]""")
+            if self.options.bird_entries:
+                config.write(f"""
+                    [[blocklist.outputs]]
+                    format = "bird"
+                    path = "{self.outputs}/routes"
+                    command = ["birdc", "-s", "{self.outputs}/bird.ctl", "configure"]
+                    policy.max_entries = {self.options.bird_entries}""")
         return gateways
+
+    def start_process(self, command: list[str | Path], log_path: Path) -> int:
+        log = self.stack.enter_context(log_path.open("w"))
+        process = self.stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+        self.stack.callback(process.kill)
+        return process.pid
 
     def start_role(self, role: str, directory: Path) -> int:
         command = [self.options.binary, role, "--config", directory / "config.toml"]
-        log = self.stack.enter_context((directory / "log").open("w"))
-        process = self.stack.enter_context(subprocess.Popen(command, stderr=log))
-        self.stack.callback(process.kill)
-        return process.pid
+        return self.start_process(command, directory / "log")
+
+    def start_bird(self) -> int:
+        config_path, routes_path = self.outputs / "bird.conf", self.outputs / "routes"
+        routes_path.touch()
+        config_path.write_text(f'router id 10.0.0.2; protocol device {{}}\ninclude "{routes_path}";')
+        arguments = ["-f", "-c", str(config_path), "-s", f"{self.outputs}/bird.ctl"]
+        return self.start_process(["bird", *arguments], self.directory / "bird.log")
+
+    def start_firewall_bouncer(self) -> int:
+        """It fills a set that no rule uses, so that only the gateway's table drops packets."""
+        token = (self.directory / "cluster/gateways/m01/data/api-read-token").read_text().strip()
+        table = {"enabled": True, "table": "crowdsec", "chain": "crowdsec"}
+        config = {
+            "mode": "nftables",
+            "update_frequency": f"{EPOCH_SECONDS}s",
+            "pid_dir": str(self.outputs),
+            "log_mode": "stdout",
+            "api_url": "http://{}:{}/".format(*self.address),
+            "api_key": token,
+            "nftables": {"ipv4": table | {"set-only": True}, "ipv6": {"enabled": False}},
+        }
+        declaration = "table crowdsec { set crowdsec-blacklists { type ipv4_addr; flags timeout; }; }"
+        subprocess.run(["nft", declaration], check=True)
+        config_path = self.outputs / "bouncer.yaml"
+        config_path.write_text(json.dumps(config))
+        log_path = self.directory / "bouncer.log"
+        return self.start_process(["crowdsec-firewall-bouncer", "-c", config_path], log_path)
 
     def fetch_status(self) -> Any:
         connection = http.client.HTTPConnection(*self.address, timeout=60)
         connection.request("GET", "/v1/status", headers={"Connection": "close"})
-        return json.load(connection.getresponse())
-
-    def read_process_counter(self, file_name: str, key: str) -> int:
-        text = Path(f"/proc/{self.gateway_id}/{file_name}").read_text()
-        return int(re.findall(rf"^{key}:\s*(\d+)", text, re.MULTILINE)[0])
+        status = json.load(connection.getresponse())
+        self.results |= {it["epoch"]: it for it in status["epochs"] if it["status"] == "published"}
+        return status
 
     def start_client(self, run_client: Callable[..., None], *arguments: int) -> None:
         def run_and_record_failure() -> None:
@@ -157,15 +222,16 @@ class Benchmark:
         threading.Thread(target=run_and_record_failure, daemon=True).start()
 
     def follow_output(self) -> None:
-        """Records when the status first shows that nft has loaded each epoch."""
-        previous_epoch = None
+        """Records when the status first shows that each output has loaded each epoch."""
+        previous_epochs: dict[str, int] = {}
         while True:
-            status = self.fetch_status()
-            epoch = (status["blocklist_outputs"][0]["blocklist"] or {}).get("epoch")
-            if epoch and epoch != previous_epoch:
-                delay = time.time() - (epoch + 1) * EPOCH_SECONDS
-                self.samples["close_to_nftables_seconds"].append(delay)
-            previous_epoch = epoch
+            for output in self.fetch_status()["blocklist_outputs"]:
+                name, epoch = output["format"], (output["blocklist"] or {}).get("epoch")
+                if epoch:
+                    for loaded_epoch in range(previous_epochs.get(name, epoch) + 1, epoch + 1):
+                        delay = time.time() - (loaded_epoch + 1) * EPOCH_SECONDS
+                        self.samples[f"close_to_{name}_seconds"].append(delay)
+                    previous_epochs[name] = epoch
             time.sleep(0.1)
 
     def poll_decisions(self, index: int) -> None:
@@ -203,23 +269,43 @@ class Benchmark:
         self.start_client(self.follow_output)
         written_bytes = 0
         for index in range(options.warm_up_epochs + options.epochs):
+            closed_hosts = self.botnet.hosts.copy()
             self.botnet.send_epoch(first_epoch + index, active_fraction=(index + 1) / 3)
             if index == options.warm_up_epochs - 3:
                 for bouncer_index in range(options.bouncers):
                     self.start_client(self.poll_decisions, bouncer_index)
                 for _ in range(options.streams):
                     self.start_client(self.read_stream)
+                if options.firewall_bouncer:
+                    self.process_ids["bouncer"] = self.start_firewall_bouncer()
             if index == options.warm_up_epochs:
                 for name in self.samples.keys() - {"first_poll_seconds", "failed_clients"}:
                     del self.samples[name]
-            total_bytes = self.read_process_counter("io", "write_bytes")
-            self.samples["written_mb_per_epoch"].append((total_bytes - written_bytes) / 1e6)
-            self.samples["resident_mib"].append(self.read_process_counter("status", "VmRSS") / 1024)
+            total_bytes = read_process_counter(self.process_ids["gateway"], "io", "write_bytes")
+            sample = self.sample_state(closed_hosts)
+            sample["written_mb_per_epoch"] = (total_bytes - written_bytes) / 1e6
             written_bytes = total_bytes
+            for name, value in sample.items():
+                self.samples[name].append(value)
+            latest = {name: round(values[-1], 2) for name, values in list(self.samples.items())}
+            print(f"epoch {index}: {latest}", file=sys.stderr)
+
+    def sample_state(self, hosts: Addresses) -> dict[str, float]:
+        sampled_hosts = self.botnet.random.choice(hosts, FIREWALL_SAMPLE_SIZE)
+        sample = {
+            "bots_dropped_percent": measure_dropped_percent(sampled_hosts),
+            "heavy_bots_dropped_percent": measure_dropped_percent(hosts[:HEAVY_HOST_COUNT]),
+        }
+        for name, process_id in self.process_ids.items():
+            for label, key in (("resident", "VmRSS"), ("peak", "VmHWM")):
+                sample[f"{name}_{label}_mib"] = read_process_counter(process_id, "status", key) / 1024
+        if self.options.bird_entries:
+            routes = set(re.findall(r"route (\S+)", (self.outputs / "routes").read_text()))
+            sample["added_routes_per_epoch"], self.routes = len(routes - self.routes), routes
+        return sample
 
     def print_report(self, epochs: range) -> None:
-        results = [it for it in self.fetch_status()["epochs"] if it["epoch"] in epochs]
-        results = [it for it in results if it["status"] == "published"]
+        results = [self.results[epoch] for epoch in epochs if epoch in self.results]
         for result in results:
             latency = result["latency_ms"] / 1000
             self.samples["close_to_result_seconds"].append(latency)
@@ -232,11 +318,9 @@ class Benchmark:
         for name, values in sorted(self.samples.items()):
             extremes = f"min {min(values):.2f}, max {max(values):.2f}, last {values[-1]:.2f}"
             print(f"{name}: median {statistics.median(values):.2f}, {extremes}, n {len(values)}")
-        ruleset = subprocess.check_output(["nft", "list", "ruleset"], text=True)
-        addresses = re.findall(r"\s([\d.]+) timeout \d", ruleset)
-        loaded = [int.from_bytes(socket.inet_aton(text)) for text in addresses]
-        print(f"nftables_entries: {len(loaded)}")
-        print(f"current_bots_in_nftables: {np.isin(self.botnet.hosts, loaded).mean():.1%}")
+        if self.options.firewall_bouncer:
+            bans = subprocess.check_output(["nft", "list table crowdsec"], text=True, timeout=60)
+            print(f"bouncer_bans: {bans.count(' expires ')}")
 
 
 def main() -> None:
@@ -244,6 +328,8 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--hosts", type=int, default=30_000)
     parser.add_argument("--max-entries", type=int, default=50_000)
+    parser.add_argument("--bird-entries", type=int, default=0, help="adds an output to BIRD")
+    parser.add_argument("--firewall-bouncer", action="store_true", help="runs CrowdSec's bouncer")
     parser.add_argument("--bouncers", type=int, default=0)
     parser.add_argument("--streams", type=int, default=0)
     parser.add_argument("--warm-up-epochs", type=int, default=6, help="at least 3")

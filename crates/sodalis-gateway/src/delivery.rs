@@ -9,11 +9,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt};
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use sodalis_protocol::submission::Receipt;
 use sodalis_protocol::{Epoch, LossCause, Signed};
-use sodalis_submitter::{Inclusion, Submission, SubmissionRecord, SubmissionState, UploadProgress, UploadSender};
+use sodalis_submitter::{
+    Inclusion, Submission, SubmissionRecord, SubmissionState, UploadProgress, UploadSender,
+};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -140,7 +142,7 @@ impl Gateway {
     }
 
     fn resend_submission(&self, submission: StoredSubmission) -> ReceiptStream {
-        let (sender, receipts) = self.start_upload(submission.get_epoch());
+        let (sender, receipts) = self.start_upload(submission.get_header().epoch);
         match submission {
             StoredSubmission::Complete(submission) => sender.send_submission(&submission),
             StoredSubmission::Header(header) => sender.send_header(header),
@@ -159,7 +161,8 @@ impl Gateway {
         };
         let submission = submission.map_err(report_error).ok().flatten();
         let record = record.map_err(|error| report_error(error.into())).ok().flatten();
-        let Some(record) = record.or_else(|| submission.as_ref()?.derive_record()) else {
+        let derive_record = || Some(submission.as_ref()?.derive_record(&self.get_consortium()));
+        let Some(record) = record.or_else(derive_record) else {
             let remove_files = move |outbox: &Outbox| {
                 outbox.remove_submission(epoch).and_then(|()| outbox.remove_open_record(epoch))
             };

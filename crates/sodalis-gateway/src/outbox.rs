@@ -19,7 +19,7 @@ use sodalis_host::{Disk, ignore_not_found, read_json_file, write_durably, write_
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::submission::SubmissionHeader;
-use sodalis_protocol::{Consortium, Epoch, Signed};
+use sodalis_protocol::{Consortium, Epoch, Signed, Statement};
 use sodalis_submitter::{Submission, SubmissionRecord, Violation};
 use zeroize::Zeroizing;
 
@@ -59,14 +59,15 @@ pub(super) enum StoredSubmission {
 }
 
 impl StoredSubmission {
-    pub fn get_epoch(&self) -> Epoch {
+    pub fn get_header(&self) -> &SubmissionHeader {
         let (Self::Complete(Submission { header, .. }) | Self::Header(header)) = self;
-        header.epoch
+        header
     }
 
-    pub fn derive_record(&self) -> Option<SubmissionRecord> {
-        let Self::Complete(submission) = self else { return None };
-        Some(SubmissionRecord::new(submission))
+    pub fn derive_record(&self, consortium: &Consortium) -> SubmissionRecord {
+        let header = self.get_header();
+        let group_count = consortium.get_configuration(header.epoch).get_groups().len();
+        SubmissionRecord::from_header(header, header.compute_digest(consortium), group_count)
     }
 }
 
@@ -148,8 +149,7 @@ impl Outbox {
 
     pub fn write_shares(&self, submission: &Submission) -> io::Result<()> {
         let parts = submission.encode_parts();
-        let parts =
-            Vec::from_iter([FORMAT_TAG].into_iter().chain(parts.iter().map(Bytes::as_ref)));
+        let parts = Vec::from_iter([FORMAT_TAG].into_iter().chain(parts.iter().map(Bytes::as_ref)));
         write_durably(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
     }
 
@@ -159,7 +159,9 @@ impl Outbox {
         consortium: &Consortium,
     ) -> anyhow::Result<Option<StoredSubmission>> {
         if let Some(bytes) = self.read_tagged_file(&get_shares_path(epoch))? {
-            return Ok(Some(StoredSubmission::Complete(Submission::decode_bytes(bytes, consortium)?)));
+            return Ok(Some(StoredSubmission::Complete(Submission::decode_bytes(
+                bytes, consortium,
+            )?)));
         }
         let Some(bytes) = self.read_tagged_file(&get_header_path(epoch))? else { return Ok(None) };
         let header: Signed<SubmissionHeader> = decode_value(&bytes)?;
@@ -259,7 +261,11 @@ impl Outbox {
     fn list_epochs(&self, directory: &str) -> io::Result<BTreeSet<Epoch>> {
         let parse_epoch = |name: &String| {
             let (number, extension) = name.split_once('.')?;
-            number.parse().ok().filter(|_| matches!(extension, "json" | "header" | "shares")).map(Epoch)
+            number
+                .parse()
+                .ok()
+                .filter(|_| matches!(extension, "json" | "header" | "shares"))
+                .map(Epoch)
         };
         Ok(self.disk.list_directory(directory)?.iter().filter_map(parse_epoch).collect())
     }

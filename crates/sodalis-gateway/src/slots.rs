@@ -183,7 +183,7 @@ impl Gateway {
                         sender.send_shard(shard_index, shard);
                         if let Some(built) = completion {
                             let progress = sender.watch_progress();
- sender.send_header(built.submission.header.clone());
+                            sender.send_header(built.submission.header.clone());
                             if !is_late {
                                 *self.missed_late_slot_count.lock() = 0;
                             }

@@ -69,20 +69,25 @@ impl Layout {
     }
 
     /// Returns a layout in which the `sources` of [`crate::Findings::list_new_sources_without_rows`]
-    /// are first in the shared order of rows. If they are too many, it takes a sample on which all
-    /// members agree. The groups read a sketch of this layout like any other.
+    /// are first in the shared order of rows. If a shard has too many, it takes a sample on which
+    /// all members agree. The groups read a sketch of this layout like any other.
     #[must_use]
     pub fn with_priority_sources(mut self, sources: &[Prefix]) -> Self {
         for family in &mut self.families {
             let sources =
                 sources.iter().filter(|it| family.family.get_levels().contains(&it.level));
-            let mut ranks = Vec::from_iter(sources.map(|&it| (family.hash_prefix(it), it.index)));
-            let max_count = family.shard_count * family.row_capacity / ROWS_PER_PRIORITY_ROW;
-            if ranks.len() > max_count {
-                ranks.select_nth_unstable(max_count);
-            }
+            let get_shard_index = |index| match family.family {
+                Family::Ipv4 => Some(family.get_shard_index(family.find_root_offset(index)?)),
+                Family::Ipv6 => None,
+            };
+            let mut ranks = Vec::from_iter(
+                sources.map(|&it| (get_shard_index(it.index), family.hash_prefix(it), it.index)),
+            );
+            ranks.sort_unstable();
+            let max_count = family.row_capacity / ROWS_PER_PRIORITY_ROW;
+            let shards = ranks.chunk_by(|first, second| first.0 == second.0);
             family.priority_sources =
-                ranks.iter().take(max_count).map(|&(_, index)| index).collect();
+                shards.flat_map(|ranks| ranks.iter().take(max_count)).map(|it| it.2).collect();
         }
         self
     }

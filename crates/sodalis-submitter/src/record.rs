@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::quorum::Quorums;
-use sodalis_protocol::submission::{Receipt, Verdict};
+use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
 use sodalis_protocol::{Digest, Epoch, GroupId, GroupSet, Loss, Name, Signed};
 
 use super::Submission;
@@ -73,11 +73,19 @@ pub enum Violation {
 
 impl SubmissionRecord {
     pub fn new(submission: &Submission) -> Self {
+        Self::from_header(&submission.header, submission.id, submission.get_group_count())
+    }
+
+    pub fn from_header(
+        header: &SubmissionHeader,
+        submission_id: Digest,
+        group_count: usize,
+    ) -> Self {
         Self {
-            epoch: submission.header.epoch,
-            member: submission.header.member.clone(),
-            submission_id: submission.id,
-            group_count: submission.get_group_count(),
+            epoch: header.epoch,
+            member: header.member.clone(),
+            submission_id,
+            group_count,
             receipts: BTreeMap::new(),
             inclusion: None,
             losses: BTreeSet::new(),

@@ -42,12 +42,14 @@ fn state_needs_three_valid_acceptances_or_two_refusals() {
 #[test]
 fn finalization_deletes_the_shares_and_keeps_the_receipts() {
     run_simulation(0, async |world| {
-        let delay = [("a", Behavior::Delay(Duration::from_millis(600)))];
-        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(delay));
+        let stall = [("a", Behavior::Stall)];
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
         fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        fixture.state.lock().behaviors.clear();
+        fixture.sleep_until(FIRST_EPOCH, 4000).await;
         assert!(fixture.has_shares(FIRST_EPOCH));
         fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
-        fixture.sleep_until(FIRST_EPOCH, 1200).await;
+        fixture.sleep_until(FIRST_EPOCH, 4200).await;
         assert!(!fixture.has_shares(FIRST_EPOCH));
 
         fixture.get_machine("m01").cut_power();

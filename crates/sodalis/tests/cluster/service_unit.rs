@@ -58,7 +58,9 @@ fn start_commands_create_an_empty_output_after_a_boot() {
 
 #[test]
 fn config_check_warns_about_an_output_outside_memory() {
-    for (output_path, is_warning_expected) in [("/dev/shm/bird.conf", false), ("/etc/bird.conf", true)] {
+    for (output_path, is_warning_expected) in
+        [("/dev/shm/bird.conf", false), ("/etc/bird.conf", true)]
+    {
         let directory = TempDir::new().unwrap();
         let gateway_directory = create_gateway(directory.path(), output_path.as_ref());
         let mut command = create_command("config check gateway.toml");

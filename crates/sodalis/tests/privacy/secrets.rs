@@ -7,7 +7,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_protocol::ledger::AbortReason;
-use sodalis_protocol::{GroupId, GroupSet};
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_submitter::Submission;
 
 use crate::fixtures::{
@@ -79,8 +79,9 @@ fn a_gateway_deletes_its_outbox_entry_and_keeps_its_files_private() {
     cluster.wait_for_contributors(5);
     signal_nodes(Signal::SIGSTOP);
     let (epoch, shares) = wait_until("the outbox holds shares", || {
-        let epoch = cluster.get_current_epoch().get_previous()?;
-        Some((epoch, fs::read(data_directory.join(format!("outbox-v1/{epoch}.shares"))).ok()?))
+        let mut paths = list_files(&data_directory.join("outbox-v1")).into_iter();
+        let path = paths.find(|path| path.extension().is_some_and(|it| it == "shares"))?;
+        Some((Epoch(path.file_stem()?.to_str()?.parse().ok()?), fs::read(path).ok()?))
     });
 
     signal_nodes(Signal::SIGCONT);

@@ -89,3 +89,14 @@ fn million_clustered_hosts_are_named_within_30_epochs() {
 fn ipv6_hosts_beyond_the_rows_are_named_within_30_epochs() {
     assert_covered(IPV6_SHARD, &list_hosts(IPV6_SHARD, 40_000, 1), 0);
 }
+
+#[test]
+fn new_sources_in_one_shard_leave_rows_for_the_other_hosts() {
+    let hosts = list_hosts(IPV4_SHARD, 30_000, 1);
+    let (old_hosts, new_hosts) = hosts.split_at(20_000);
+    let mut member = Member::new(None, IPV4_SHARD, 0);
+    member.priority_sources = list_sources(new_hosts);
+    let bytes = member.run_epoch(create_report(0, &hosts));
+    let named = list_named_hosts(&member.layout, (IPV4_SHARD, &bytes), &list_sources(old_hosts));
+    assert!(named.len() > 2000, "{} of about 4,096 rows name an old host", named.len());
+}

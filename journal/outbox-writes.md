@@ -1,0 +1,22 @@
+# When a gateway stores its shares
+
+## Problem
+
+A gateway wrote 4.7 MB in a typical epoch, against a target of 1.5. Of that, 4.1 MB were the shares of its submission, which it stored so that it could finish the upload after a crash, and deleted a second later.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Store the seeds and the compressed sketch | Rejected on paper. A ribbon table is dense from a small fraction of its capacity on, so typical traffic would hardly compress. |
+| Write without a sync, and delete before the kernel writes back | Rejected. It depends on the kernel's settings, and a power loss would then lose what the gateway needs to fetch its receipts. |
+| Store the shares unless a receipt arrives soon | Rejected. Receipts follow the manifest, so one late member would make every gateway write. |
+| **Store the header at once, and the shares only if three groups lack the certificate after 0.5 s** | Chosen |
+
+Once three groups have the certificate, they fetch missing shares from each other. A restarted gateway then needs only the header, with which it asks for its receipts.
+
+## Cost
+
+If a gateway crashes within 0.5 s of sending its header, and a shard has not arrived, it cannot send that shard again. The member is then absent from that epoch, and the groups wait for it until the seal deadline. Before, that window lasted as long as the write.
+
+The first version derived a lost record only from the shares, so a damaged record of a prompt upload was not restored. An existing test found that.
