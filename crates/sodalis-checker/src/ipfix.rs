@@ -4,7 +4,6 @@ use std::net::IpAddr;
 
 pub const SYN: u8 = 0x02;
 pub const ACK: u8 = 0x10;
-pub const SAMPLING_INTERVAL: u32 = 1000;
 
 const VERSION: u16 = 10;
 const TEMPLATE_SET_ID: u16 = 2;
@@ -20,9 +19,12 @@ const COMMON_FIELDS: [(u16, u16); 8] =
 pub struct FlowRecord {
     pub source: IpAddr,
     pub destination: IpAddr,
+    pub source_port: u16,
     pub destination_port: u16,
     pub tcp_flags: u8,
     pub packet_count: u32,
+    pub packet_bytes: u32,
+    pub sampling_interval: u32,
 }
 
 /// A message that carries its own template, so that a restarted collector decodes it.
@@ -70,7 +72,6 @@ pub fn encode_messages(records: &[FlowRecord]) -> Vec<Message> {
 
 fn encode_record(record: &FlowRecord, bytes: &mut Vec<u8>) {
     const TCP: u8 = 6;
-    const SOURCE_PORT: u16 = 40_000;
     for address in [record.source, record.destination] {
         match address {
             IpAddr::V4(address) => bytes.extend(address.octets()),
@@ -78,9 +79,12 @@ fn encode_record(record: &FlowRecord, bytes: &mut Vec<u8>) {
         }
     }
     bytes.push(TCP);
-    bytes.extend([SOURCE_PORT, record.destination_port].into_iter().flat_map(u16::to_be_bytes));
+    bytes.extend(
+        [record.source_port, record.destination_port].into_iter().flat_map(u16::to_be_bytes),
+    );
     bytes.push(record.tcp_flags);
-    let counters = [record.packet_count, record.packet_count * 60, SAMPLING_INTERVAL];
+    let counters =
+        [record.packet_count, record.packet_count * record.packet_bytes, record.sampling_interval];
     bytes.extend(counters.into_iter().flat_map(u32::to_be_bytes));
     // A duration of 0 puts all packets into the epoch of the record's arrival.
     bytes.push(0);

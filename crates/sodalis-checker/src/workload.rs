@@ -18,6 +18,10 @@ pub const SCAN_THRESHOLD: u32 = 5;
 const FLOOD_THRESHOLD: u32 = 10;
 /// Twice the default `flood_min_packets_per_second`.
 const FLOOD_PACKETS_PER_SECOND: u64 = 200_000;
+pub const USED_SPACE_SAMPLING_INTERVAL: u32 = 1000;
+/// Unused space has an unsampled feed. At 1 in 1,000, the default scanners' records would stand for
+/// 700,000 SYNs a second to one /24, which is a flood.
+pub const UNUSED_SPACE_SAMPLING_INTERVAL: u32 = 1;
 const MARKERS_PER_EPOCH: u64 = 1 << 10;
 /// Marker addresses repeat after 1,024 epochs, which is longer than the scan window.
 const ADDRESS_COUNT: u64 = 1 << 20;
@@ -153,8 +157,8 @@ impl Workload {
             member_count,
             sightings: Vec::new(),
         };
-        let packet_count = (FLOOD_PACKETS_PER_SECOND * self.epoch_ms / 1000) as u32
-            / crate::ipfix::SAMPLING_INTERVAL;
+        let packet_count =
+            (FLOOD_PACKETS_PER_SECOND * self.epoch_ms / 1000) as u32 / USED_SPACE_SAMPLING_INTERVAL;
         markers.add_source(0, member_count, Behavior::Flood { packet_count });
         for member_index in 0..member_count {
             markers.add_source(member_index, 3, Behavior::Flood { packet_count: FLOOD_THRESHOLD });

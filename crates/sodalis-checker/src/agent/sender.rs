@@ -13,10 +13,18 @@ use super::Agent;
 use crate::cluster::{Process, get_member_name};
 use crate::history::{Event, Traffic};
 use crate::ipfix::{ACK, FlowRecord, Message, SYN, encode_messages};
-use crate::workload::{Behavior, SCAN_THRESHOLD, SHARED_PORT};
+use crate::workload::{
+    Behavior, SCAN_THRESHOLD, SHARED_PORT, UNUSED_SPACE_SAMPLING_INTERVAL,
+    USED_SPACE_SAMPLING_INTERVAL,
+};
 
 const TICK_MS: u64 = 10;
 const ORDINARY_RECORD_COUNT: usize = 100_000;
+/// The detector keeps the clients' records to a flooded destination for 60 s. From 1.4M of them on, it
+/// may reach its default memory limit, and then has to mark the result as `truncated`.
+const MAX_CLIENT_RECORDS_PER_SECOND: u64 = 2000;
+const CLIENT_PORT: u16 = 40_000;
+const SERVER_PORT: u16 = 443;
 /// The records that decide a result are spread over the epoch, without this time at each end.
 const SEND_MARGIN_MS: u64 = 300;
 /// The most by which the agent's clock may differ from the consortium's.
@@ -57,16 +65,8 @@ impl Sender {
         };
         let used_address = find_address(&collector.address_space, true)?;
         let flow_address = collector.flow_addr.as_deref().context("collector without flow_addr")?;
-        let mut random = StdRng::seed_from_u64(agent.workload.seed);
-        let ordinary_records: Vec<_> = (0..ORDINARY_RECORD_COUNT)
-            .map(|_| FlowRecord {
-                source: Ipv4Addr::from_bits(random.random()).into(),
-                destination: used_address,
-                destination_port: 443,
-                tcp_flags: ACK,
-                packet_count: 1,
-            })
-            .collect();
+        let ordinary_records =
+            create_ordinary_records(agent.workload.seed, used_address, records_per_second);
         let member_index = agent.workload.members.iter().position(|name| name == member);
         collector.enter_namespace()?;
         Ok(Self {
@@ -133,12 +133,12 @@ impl Sender {
                 == (self.member_index, self.collector_index, is_before_close)
         });
         let records = probes.iter().flat_map(|probe| {
-            (0..SCAN_THRESHOLD as u8).map(|index| FlowRecord {
-                source: probe.address,
-                destination: change_last_byte(self.unused_ipv4_address, index),
-                destination_port: SHARED_PORT,
-                tcp_flags: SYN,
-                packet_count: 1,
+            (0..SCAN_THRESHOLD as u8).map(|index| {
+                create_probe(
+                    probe.address,
+                    change_last_byte(self.unused_ipv4_address, index),
+                    SHARED_PORT,
+                )
             })
         });
         let messages = encode_messages(&records.collect::<Vec<_>>());
@@ -211,24 +211,23 @@ impl Sender {
             for sighting in
                 sightings.iter().filter(|sighting| sighting.member_index == self.member_index)
             {
-                let mut record = FlowRecord {
-                    source: sighting.address,
-                    destination: if sighting.address.is_ipv4() {
-                        self.unused_ipv4_address
-                    } else {
-                        self.unused_ipv6_address
-                    },
-                    destination_port: sighting.port,
-                    tcp_flags: SYN,
-                    packet_count: 1,
+                let destination = if sighting.address.is_ipv4() {
+                    self.unused_ipv4_address
+                } else {
+                    self.unused_ipv6_address
                 };
+                let mut record = create_probe(sighting.address, destination, sighting.port);
                 let record_count = match sighting.behavior {
                     Behavior::Scan { probe_count, .. } if sighting_epoch == epoch => probe_count,
                     Behavior::Scan { previous_probe_count, .. } => previous_probe_count,
                     _ if sighting_epoch != epoch => 0,
                     Behavior::Flood { packet_count } => {
-                        record =
-                            FlowRecord { destination: self.used_address, packet_count, ..record };
+                        record = FlowRecord {
+                            destination: self.used_address,
+                            packet_count,
+                            sampling_interval: USED_SPACE_SAMPLING_INTERVAL,
+                            ..record
+                        };
                         1
                     }
                     Behavior::Backscatter => {
@@ -252,6 +251,47 @@ impl Sender {
         }
         records
     }
+}
+
+fn create_probe(source: IpAddr, destination: IpAddr, destination_port: u16) -> FlowRecord {
+    FlowRecord {
+        source,
+        destination,
+        source_port: CLIENT_PORT,
+        destination_port,
+        tcp_flags: SYN,
+        packet_count: 1,
+        packet_bytes: 60,
+        sampling_interval: UNUSED_SPACE_SAMPLING_INTERVAL,
+    }
+}
+
+/// Returns clients' ACKs to the flooded `destination`, and servers' data for the part of
+/// `records_per_second` beyond `MAX_CLIENT_RECORDS_PER_SECOND`.
+fn create_ordinary_records(
+    seed: u64,
+    destination: IpAddr,
+    records_per_second: u64,
+) -> Vec<FlowRecord> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let create_record = |_| {
+        let source = Ipv4Addr::from_bits(random.random()).into();
+        let ack = FlowRecord {
+            tcp_flags: ACK,
+            sampling_interval: USED_SPACE_SAMPLING_INTERVAL,
+            ..create_probe(source, destination, SERVER_PORT)
+        };
+        if random.random_range(0..=records_per_second) <= MAX_CLIENT_RECORDS_PER_SECOND {
+            return ack;
+        }
+        FlowRecord {
+            source_port: SERVER_PORT,
+            destination_port: CLIENT_PORT,
+            packet_bytes: 1500,
+            ..ack
+        }
+    };
+    (0..ORDINARY_RECORD_COUNT).map(create_record).collect()
 }
 
 fn change_last_byte(address: IpAddr, mask: u8) -> IpAddr {

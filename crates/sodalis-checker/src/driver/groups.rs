@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use toml::Table;
 
 use super::machine::run_command;
-use crate::cluster::{QUORUM, load_config};
+use crate::cluster::{GROUP_NAMES, QUORUM, load_config};
 
 /// Each group's name, node count and voter count.
 const GROUP_SIZES: [(&str, u8, u8); 4] = [("a", 5, 3), ("b", 3, 3), ("c", 5, 5), ("d", 3, 3)];
@@ -19,6 +19,9 @@ pub struct GroupOption {
     /// Aggregator groups, 3 or 4. With 4, the outage of one group excuses nothing [default: 3]
     #[arg(long = "groups", value_name = "N", value_parser = clap::value_parser!(u8).range(3..=4))]
     pub count: Option<u8>,
+    /// On separate or emulated machines, give every group 3 voters and no other node
+    #[arg(long)]
+    pub equal_groups: bool,
 }
 
 impl GroupOption {
@@ -29,7 +32,9 @@ impl GroupOption {
 
     /// Returns each group's name, node count and voter count.
     pub(super) fn list_sizes(self) -> impl Iterator<Item = (&'static str, u8, u8)> {
-        GROUP_SIZES.into_iter().take(self.count.map_or(QUORUM, usize::from))
+        let equal_sizes = GROUP_NAMES.map(|name| (name, 3, 3));
+        let sizes = if self.equal_groups { equal_sizes } else { GROUP_SIZES };
+        sizes.into_iter().take(self.count.map_or(QUORUM, usize::from))
     }
 }
 
