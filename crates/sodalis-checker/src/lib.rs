@@ -10,5 +10,6 @@ mod cluster;
 pub mod driver;
 pub mod history;
 mod http;
-mod ipfix;
+pub mod ipfix;
+pub mod records;
 pub mod workload;

@@ -1,10 +1,10 @@
 //! Records one history of real processes under faults. It must pass the check, and each planted
 //! violation must fail it.
 
+mod common;
+
 use std::fs;
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::LazyLock;
 
 use sodalis_checker::agent::TrafficOptions;
@@ -40,7 +40,7 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
     directory.disable_cleanup(true);
     println!("the logs stay in {} if the run fails", directory.path().display());
     let events = run_faults(&RunOptions {
-        sodalis: locate_binary(),
+        sodalis: common::locate_binary(),
         dir: directory.path().join("run"),
         traffic: TrafficOptions {
             seed: 1,
@@ -74,17 +74,6 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
     directory.disable_cleanup(!check_history(&events).unwrap().is_success());
     events
 });
-
-/// Returns the `sodalis` binary that `cargo test --workspace` builds, or builds it.
-fn locate_binary() -> PathBuf {
-    let path = Path::new(env!("CARGO_BIN_EXE_sodalis-checker")).with_file_name("sodalis");
-    if !path.exists() {
-        let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
-        let arguments = ["build", "--package", "sodalis", "--profile", profile];
-        assert!(Command::new(env!("CARGO")).args(arguments).status().unwrap().success());
-    }
-    path
-}
 
 /// The history without the faults that could excuse a violation, and an epoch in it that has the
 /// complete input of all members.
