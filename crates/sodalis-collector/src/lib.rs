@@ -3,6 +3,7 @@
 //! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
+mod approvals;
 mod arrival_clock;
 mod clock;
 mod collector_list;
@@ -41,6 +42,7 @@ use sodalis_host::Host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use approvals::{ApprovalFollower, store_approvals};
 pub use clock::{
     ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
 };

@@ -8,7 +8,9 @@ use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
 
-use super::{Collector, CollectorConfig, Uplink, VersionFollower, register_health_metrics};
+use super::{
+    ApprovalFollower, Collector, CollectorConfig, Uplink, VersionFollower, register_health_metrics,
+};
 
 /// Runs a collector. Returns only on an error.
 pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
@@ -29,10 +31,16 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
         "the certificate in {} belongs to {party}, expected a member",
         config.key_directory.display()
     );
+    let approvals = ApprovalFollower::restrict_transport(
+        &transport,
+        versions.watch_consortium(),
+        &config.consortium,
+        &config.key_directory,
+    )?;
 
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let uplink = Uplink::new(host.clone(), config.get_link_settings());
-    let collector = Collector::start_listeners(&config.collector, host, uplink.clone())?;
+    let collector = Collector::start_listeners(&config.collector, host.clone(), uplink.clone())?;
 
     let mut registry = Registry::default();
     transport.register_metrics(registry.sub_registry_with_prefix("sodalis"));
@@ -57,6 +65,7 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
         replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
         never = versions.follow_files() => match never {},
+        never = approvals.follow_files(host, drop) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
     }
 }

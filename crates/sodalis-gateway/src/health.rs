@@ -116,7 +116,7 @@ impl Gateway {
         health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 15] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 16] {
         let is_absent = self.result_health.lock().is_absent;
         let root_zone_warning = self.result_health.lock().root_zone_warning.clone();
         let contradiction =
@@ -128,6 +128,7 @@ impl Gateway {
             ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
             ("ledger_stalled", self.check_ledger_time()),
             ("signing_key_missing", self.check_signing_key()),
+            ("operator_unapproved", self.check_approvals()),
             ("result_awaited", self.check_awaited_results()),
             ("collector_unreachable", check_collectors(intake)),
             ("no_flows", self.check_flows(intake)),

@@ -6,6 +6,7 @@
 //! adds the sockets and configuration files of a real process.
 
 mod abstention;
+mod approvals;
 pub mod blocklist;
 mod clock;
 mod collector_list;
@@ -40,6 +41,7 @@ use prometheus_client::registry::Registry;
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::{Client, Peer};
+use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup};
 use sodalis_sketch::CountBaselines;
 use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
@@ -97,6 +99,7 @@ pub struct Gateway {
     /// The submissions in the outbox; `None` until a restarted gateway has read the files.
     open_records: Mutex<BTreeMap<Epoch, Option<SubmissionRecord>>>,
     alarms: Mutex<BTreeMap<Epoch, Alarm>>,
+    approvals: watch::Sender<Approvals>,
     abstentions: Mutex<BTreeMap<Epoch, AbstentionCause>>,
     /// Since the last timely upload, or the last result that was published without this member.
     missed_late_slot_count: Mutex<u8>,
@@ -134,6 +137,8 @@ impl Gateway {
         };
         let (open_epochs, alarms, outbox) = host.run_blocking(open_outbox).await?;
         metrics.alarms.set(alarms.len() as i64);
+        let founders =
+            Approvals::from_version(consortium.borrow().get_configuration(Epoch(0)), None);
         let groups = consortium.borrow().get_groups();
         let peers = watch::Sender::new(list_current_peers(&consortium.borrow(), epoch));
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
@@ -144,6 +149,7 @@ impl Gateway {
             group_health: Mutex::new(PerGroup::from_fn(groups, |_| GroupHealth::default())),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
+            approvals: watch::Sender::new(founders),
             abstentions: Mutex::default(),
             missed_late_slot_count: Mutex::default(),
             count_baselines: Mutex::default(),
@@ -179,6 +185,7 @@ impl Gateway {
             never = self.clone().submit_epochs(source) => never,
             never = self.ledger.follow_peers_for_member(Some(self.member.clone()), self.client.clone(), self.peers.subscribe()) => never,
             never = self.observe_results() => never,
+            never = self.report_approvals() => never,
             (never, ..) = select_all(polls) => never,
             never = self.ledger.enforce_retention(self.retention) => never,
             never = self.remove_expired_records() => never,

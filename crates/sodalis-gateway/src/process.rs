@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use prometheus_client::registry::Registry;
 use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_collector::{Collector, CollectorSettings};
+use sodalis_collector::{ApprovalFollower, Collector, CollectorSettings};
 use sodalis_host::{Host, shorten_time_slice, start_compute_threads, wait_for_termination};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
@@ -69,6 +69,13 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
+    let approvals = ApprovalFollower::restrict_transport(
+        &participant.transport,
+        participant.watch_consortium(),
+        &config.consortium,
+        &config.key_directory,
+    )?;
+    gateway.set_approvals(approvals.get_approvals());
     // After a restart, the blocklist is rebuilt from the results within its expiry.
     let expiry = std::time::Duration::from_secs(config.blocklist.expiry_seconds);
     gateway.get_ledger().set_size_limit(config.max_result_bytes, expiry);
@@ -115,6 +122,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         terminated = wait_for_termination() => terminated?,
         never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
         never = check_new_versions(&config, participant.watch_consortium()) => match never {},
+        never = approvals.follow_files(participant.host.clone(), |it| gateway.set_approvals(it)) => match never {},
         never = serve_collectors => match never {},
         never = participant.follow_changes(gateway.get_ledger()) => match never {},
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,

@@ -123,6 +123,7 @@ impl Gateway {
         });
         let causes = [
             (AbstentionCause::NotMember, !is_member),
+            (AbstentionCause::OperatorUnapproved, self.has_unapproved_operator(epoch)),
             (AbstentionCause::ClosedBeforeStart, epoch < self.get_start_epoch()),
             (AbstentionCause::ClockStepped, has_stepped || is_submitted),
             (AbstentionCause::CloseUnconfirmed, !self.confirm_close(epoch)),

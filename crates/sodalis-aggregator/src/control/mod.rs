@@ -1,6 +1,7 @@
 //! The control plane: runs the epoch state machine of `sodalis-protocol` on a real node.
 
 mod administration;
+mod approvals;
 mod clock_polls;
 mod group_probes;
 mod health;
@@ -42,6 +43,7 @@ pub fn start_control_plane(
     tasks: &mut JoinSet<()>,
 ) {
     let store = watch::Sender::new(StatementStore::default());
+    approvals::add_routes(router);
     router.add_route(context, probes::answer_probe);
     router.add_route_with_attachments(context, speed::answer_echo);
     router.add_route_with_attachments(context, speed::answer_transfer);

@@ -2,17 +2,21 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use sodalis_base::Name;
 use sodalis_host::{parse_file, parse_private_file};
+use webpki::{ALL_VERIFICATION_ALGS, EndEntityCert, KeyUsage};
 
+use super::trust::{TrustError, parse_anchor, parse_expiry_seconds, parse_name};
 use super::verifier::create_provider;
 
 /// What a process authenticates itself with, as a client and as a server: one key, with a
@@ -66,6 +70,34 @@ impl Credentials {
         let certificates = parse_certificates(certificate_pem)?;
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).ok();
         Self::from_der(certificates, key.context("expected a PEM private key")?)
+    }
+
+    /// Returns the name of the process, without verifying the certificate.
+    pub fn parse_name(&self) -> Result<Name, TrustError> {
+        parse_name(
+            &EndEntityCert::try_from(&self.0.cert[0]).map_err(TrustError::InvalidCertificate)?,
+        )
+    }
+
+    /// Returns whether the authority `pem` issued one of the certificates, even an expired one.
+    pub fn is_issued_by(&self, pem: &str) -> bool {
+        let Ok(anchors) = parse_anchor(pem).map(|anchor| [anchor]) else { return false };
+        let verify_certificate = |encoded| {
+            let expiry = Duration::from_secs(parse_expiry_seconds(encoded).ok()?.try_into().ok()?);
+            let (time, usage) = (UnixTime::since_unix_epoch(expiry), KeyUsage::client_auth());
+            let certificate = EndEntityCert::try_from(encoded).ok()?;
+            let path = certificate.verify_for_usage(
+                ALL_VERIFICATION_ALGS,
+                &anchors,
+                &[],
+                time,
+                usage,
+                None,
+                None,
+            );
+            path.ok().map(drop)
+        };
+        self.0.cert.iter().any(|encoded| verify_certificate(encoded).is_some())
     }
 
     fn from_der(

@@ -92,9 +92,7 @@ impl TlsTransport {
         party: Party,
         trust: TrustStore,
     ) -> Result<Arc<Self>, TrustError> {
-        let certificate = webpki::EndEntityCert::try_from(&credentials.0.cert[0])
-            .map_err(TrustError::InvalidCertificate)?;
-        let identity = Caller { party, name: trust::parse_name(&certificate)? };
+        let identity = Caller { party, name: credentials.parse_name()? };
         Self::with_identity(credentials, identity, trust, None)
     }
 
@@ -165,6 +163,15 @@ impl TlsTransport {
             pacing_mbit_per_second,
         )
         .with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Ignores each authority for whose party and PEM certificate `is_trusted` is false at the time
+    /// of a handshake. Call it once, before the first connection.
+    pub fn restrict_authorities(
+        &self,
+        is_trusted: impl Fn(&Party, &str) -> bool + Send + Sync + 'static,
+    ) {
+        self.endpoint.trust.restrict_authorities(Box::new(is_trusted));
     }
 
     /// Returns this process as its peers see it.

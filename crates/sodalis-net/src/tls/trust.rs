@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -43,8 +43,20 @@ pub enum TrustError {
 #[derive(Clone, Debug)]
 pub struct TrustStore {
     authorities: watch::Sender<Authorities>,
+    filter: Arc<OnceLock<AuthorityFilter>>,
     upload_bytes: Arc<AtomicUsize>,
     pub(super) clock: Arc<TrustClock>,
+}
+
+type AuthorityPredicate = dyn Fn(&Party, &str) -> bool + Send + Sync;
+
+/// Decides from an authority's party and PEM certificate whether it counts.
+struct AuthorityFilter(Box<AuthorityPredicate>);
+
+impl std::fmt::Debug for AuthorityFilter {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("AuthorityFilter")
+    }
 }
 
 /// The side of a connection that presents a certificate.
@@ -54,10 +66,11 @@ pub(super) enum Role {
     Server,
 }
 
-/// `anchors[index]` belongs to `parties[index]`.
+/// `anchors[index]` belongs to `parties[index]`, and is parsed from `pems[index]`.
 #[derive(Debug, Default)]
 struct Authorities {
     parties: Vec<Party>,
+    pems: Vec<String>,
     anchors: Vec<TrustAnchor<'static>>,
     /// How many of the last `anchors` are [`TrustSet::server_authorities`].
     server_anchor_count: usize,
@@ -76,6 +89,7 @@ impl TrustStore {
         }
         Ok(Self {
             authorities: watch::Sender::new(parsed),
+            filter: Arc::default(),
             upload_bytes: Arc::default(),
             clock: Arc::default(),
         })
@@ -91,6 +105,7 @@ impl TrustStore {
         let upload_bytes = Arc::new(AtomicUsize::new(trusted.upload_bytes));
         let trust = Self {
             authorities: sender.clone(),
+            filter: Arc::default(),
             upload_bytes: upload_bytes.clone(),
             clock: clock.clone(),
         };
@@ -109,6 +124,10 @@ impl TrustStore {
             }
         });
         trust
+    }
+
+    pub(super) fn restrict_authorities(&self, is_trusted: Box<AuthorityPredicate>) {
+        self.filter.set(AuthorityFilter(is_trusted)).expect("the authorities are restricted once");
     }
 
     /// Returns the current [`TrustSet::upload_bytes`], which follows later changes.
@@ -170,7 +189,9 @@ impl TrustStore {
             webpki::Error::UnknownIssuer => TrustError::UnknownAuthority,
             error => TrustError::InvalidCertificate(error),
         })?;
-        let party = authorities.find_party(path.anchor()).ok_or(TrustError::UnknownAuthority)?;
+        let (party, _) = (authorities.find_authority(path.anchor()))
+            .filter(|(party, pem)| self.filter.get().is_none_or(|filter| filter.0(party, pem)))
+            .ok_or(TrustError::UnknownAuthority)?;
         Ok(Caller { party: party.clone(), name: parse_name(certificate)? })
     }
 
@@ -248,18 +269,19 @@ impl Authorities {
             return Err(TrustError::SharedAuthority(other.clone(), party));
         }
         self.parties.push(party);
+        self.pems.push(pem.to_owned());
         self.anchors.push(anchor);
         Ok(())
     }
 
-    fn find_party(&self, anchor: &TrustAnchor<'_>) -> Option<&Party> {
+    fn find_authority(&self, anchor: &TrustAnchor<'_>) -> Option<(&Party, &str)> {
         let key = &anchor.subject_public_key_info;
         let index = self.anchors.iter().position(|known| known.subject_public_key_info == *key)?;
-        Some(&self.parties[index])
+        Some((&self.parties[index], &self.pems[index]))
     }
 }
 
-fn parse_anchor(pem: &str) -> anyhow::Result<TrustAnchor<'static>> {
+pub(super) fn parse_anchor(pem: &str) -> anyhow::Result<TrustAnchor<'static>> {
     let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
     Ok(webpki::anchor_from_trusted_cert(&certificate)?.to_owned())
 }

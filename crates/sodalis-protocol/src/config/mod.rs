@@ -1,5 +1,6 @@
 //! What all groups and members agree on: keys, thresholds, layout and timing.
 
+mod approvals;
 mod detection;
 mod hashing;
 mod history;
@@ -17,6 +18,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Layout, LayoutParameters};
 
+pub use approvals::{Approvals, ListApprovingMembers, Operator, ReportApprovals};
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
 use hashing::HASH_VERSION;
 pub(crate) use history::deduplicate_addresses;

@@ -78,7 +78,7 @@ pub struct SubmitProposal(pub Proposal);
 impl Rpc for SubmitProposal {
     const METHOD: &'static str = "consortium.submit_proposal.v1";
     const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::LongPoll;
     type Response = ();
 }
 
@@ -97,7 +97,7 @@ impl ListProposals {
 impl Rpc for ListProposals {
     const METHOD: &'static str = "consortium.list_proposals.v1";
     const ACCESS: Access = Access::Consortium;
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::LongPoll;
     const MAX_FOREIGN_RESPONSE_BYTES: usize = (MAX_PROPOSAL_COUNT + 1) * MAX_PROPOSAL_BYTES;
     type Response = Option<Vec<Arc<Proposal>>>;
 }

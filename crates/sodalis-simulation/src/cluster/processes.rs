@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_ledger::{BodyId, Ledger, VersionStore};
+use sodalis_protocol::config::Approvals;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, Keyring, Name};
 use sodalis_sketch::Findings;
@@ -113,9 +114,18 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
     };
     tokio::select! {
         biased;
+        () = approve_operators(&gateway, versions.watch_consortium()) => {}
         never = submit_reports => match never {},
         () = record_deliveries(&process, gateway.get_ledger(), &shared) => {}
         () = follow_versions(&process, &versions, gateway.get_ledger(), &shared) => {}
+    }
+}
+
+/// A simulated member approves every operator at once.
+async fn approve_operators(gateway: &Gateway, mut history: watch::Receiver<Arc<Consortium>>) {
+    history.mark_changed();
+    while history.changed().await.is_ok() {
+        gateway.set_approvals(Approvals::from_history(&history.borrow()));
     }
 }
 

@@ -5,7 +5,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{IfExists, write_private_file};
@@ -17,13 +17,16 @@ use zeroize::Zeroizing;
 
 use super::proposal::{Proposal, ProposalSignature, find_base};
 
-const PUBLIC_FILE_FORMAT: u32 = 1;
+/// Format 2 adds `operator_key`.
+const PUBLIC_FILE_FORMAT: u32 = 2;
 
 /// `public.toml`: everything that a party gives to the others.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicFile {
     format: u32,
+    /// A group's long-term key. Members, and groups that an earlier release created, have none.
+    pub operator_key: Option<PublicKey>,
     pub signing_key: PublicKey,
     /// `host:port` of some of a group's nodes; empty for a member.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -39,7 +42,7 @@ impl PublicFile {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let file: Self = read_toml_file(path)?;
         ensure!(
-            file.format == PUBLIC_FILE_FORMAT,
+            (1..=PUBLIC_FILE_FORMAT).contains(&file.format),
             "{}: unknown format {}",
             path.display(),
             file.format
@@ -59,7 +62,7 @@ impl KeyDirectory {
         PublicFile::read_file(&self.get_public_path())
     }
 
-    /// Creates the first signing key and authority of `party`.
+    /// Creates the first keys of `party`.
     pub fn create_keys(
         &self,
         party: Party,
@@ -69,9 +72,10 @@ impl KeyDirectory {
         let path = self.get_public_path();
         ensure!(!path.exists(), "{} exists; use `sodalis keys rotate`", path.display());
         let (signing_key, authorities) = (self.add_signing_key()?, vec![self.add_authority()?]);
-        let format = PUBLIC_FILE_FORMAT;
-        self.write_public_file(&PublicFile {
-            format,
+        let is_group = matches!(party, Party::Group(_));
+        self.write_public_file(PublicFile {
+            format: PUBLIC_FILE_FORMAT,
+            operator_key: is_group.then(|| self.add_operator_key()).transpose()?,
             signing_key,
             endpoints,
             networks,
@@ -80,14 +84,35 @@ impl KeyDirectory {
         })
     }
 
-    pub fn write_public_file(&self, file: &PublicFile) -> anyhow::Result<()> {
-        write_private_file(&self.get_public_path(), &toml::to_string(file)?, IfExists::Replace)
+    pub fn write_public_file(&self, file: PublicFile) -> anyhow::Result<()> {
+        let text = toml::to_string(&PublicFile { format: PUBLIC_FILE_FORMAT, ..file })?;
+        write_private_file(&self.get_public_path(), &text, IfExists::Replace)
     }
 
     pub fn add_signing_key(&self) -> anyhow::Result<PublicKey> {
+        self.generate_key("signing")
+    }
+
+    pub fn add_operator_key(&self) -> anyhow::Result<PublicKey> {
+        self.generate_key("operator")
+    }
+
+    fn generate_key(&self, kind: &str) -> anyhow::Result<PublicKey> {
         let key = SigningKey::generate_random();
-        self.add_key("signing", &key.encode_file())?;
+        self.add_key(kind, &key.encode_file())?;
         Ok(key.get_public_key())
+    }
+
+    /// Returns the private key of `public_key`. It is a signing key for a group that has no
+    /// `operator_key` yet.
+    pub fn find_operator_key(&self, public_key: PublicKey) -> anyhow::Result<SigningKey> {
+        for (_, path) in [self.list_keys("operator")?, self.list_keys("signing")?].concat() {
+            let key: SigningKey = parse_private_file(&path, str::parse)?;
+            if key.get_public_key() == public_key {
+                return Ok(key);
+            }
+        }
+        bail!("{} lacks the operator's key {public_key}", self.0.display())
     }
 
     /// Returns the certificate of the new authority.
@@ -184,7 +209,7 @@ impl KeyDirectory {
     }
 
     /// Returns the files `<kind>-N.key` by increasing `N`.
-    fn list_keys(&self, kind: &str) -> anyhow::Result<Vec<(u32, PathBuf)>> {
+    pub fn list_keys(&self, kind: &str) -> anyhow::Result<Vec<(u32, PathBuf)>> {
         if !self.0.exists() {
             return Ok(Vec::new());
         }

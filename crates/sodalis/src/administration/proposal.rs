@@ -209,14 +209,14 @@ fn apply_changes(
     let mut groups = PerGroup::from_fn(GroupSet::FOUR, |id| current?.groups.get(id).cloned());
     let mut members = current.map(|current| current.members.clone()).unwrap_or_default();
     let mut seen_parties = BTreeSet::new();
-    for PublicFile { party, signing_key, authorities, endpoints, networks, .. } in
+    for PublicFile { party, operator_key, signing_key, authorities, endpoints, networks, .. } in
         changes.parties.clone()
     {
         ensure!(seen_parties.insert(party.clone()), "two public files are for {party}");
         match party {
             Party::Group(id) => {
                 groups[id] = Some(GroupConfiguration {
-                    operator_key: None,
+                    operator_key,
                     signing_key,
                     authorities,
                     endpoints,

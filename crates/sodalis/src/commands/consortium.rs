@@ -199,15 +199,15 @@ fn sign_proposal(
     key_directory: PathBuf,
 ) -> anyhow::Result<SignatureFile> {
     let keyring = read_keyring(&key_directory)?;
-    let own = KeyDirectory(key_directory).read_public_file()?;
+    let keys = KeyDirectory(key_directory);
+    let own = keys.read_public_file()?;
     let Party::Group(group) = own.party else {
         bail!("only groups sign a configuration, and these keys belong to {}", own.party);
     };
     // Whoever had a key or authority in another group's name would receive that group's shares.
     check_own_keys(proposal, current, &own, &keyring)?;
     let public_key = proposal.get_approving_key(group, current);
-    let key =
-        keyring.find_key(public_key).with_context(|| format!("the key {public_key} is missing"))?;
+    let key = keys.find_operator_key(public_key)?;
     let fingerprint = proposal.compute_hash();
     Ok(SignatureFile { group, fingerprint, signature: key.sign_digest(fingerprint) })
 }

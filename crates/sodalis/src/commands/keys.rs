@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use ipnet::IpNet;
+use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Consortium, GroupId, Name, Party};
 
 use crate::administration::keys::KeyDirectory;
@@ -19,7 +21,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Create a signing key, a certificate authority, and public.toml for the other parties
+    /// Create a party's private keys, and public.toml for the other parties
     Create {
         /// The group that this operator runs: a, b, c or d
         #[arg(long, required_unless_present = "member", requires_all = ["endpoint", "network"])]
@@ -53,11 +55,23 @@ enum Action {
         consortium: PathBuf,
     },
     /// Add a new signing key, and name it in public.toml
-    Rotate {
-        /// Add a new certificate authority instead
-        #[arg(long)]
-        authority: bool,
-    },
+    Rotate(RotateArguments),
+}
+
+#[derive(clap::Args)]
+struct RotateArguments {
+    /// Also replace the certificate authority
+    #[arg(long, conflicts_with = "authority")]
+    all: bool,
+    /// Add a new certificate authority instead, beside the current ones
+    #[arg(long)]
+    authority: bool,
+    /// Replace the operator's long-term key instead, or with --all as well
+    #[arg(long)]
+    operator: bool,
+    /// Issue the new keys to these key directories of existing processes
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    issue: Vec<PathBuf>,
 }
 
 pub fn run_command(Arguments { keys, action }: Arguments) -> anyhow::Result<()> {
@@ -76,20 +90,46 @@ pub fn run_command(Arguments { keys, action }: Arguments) -> anyhow::Result<()> 
             return if collector { Ok(()) } else { directory.copy_signing_keys(&output) };
         }
         Action::Fingerprint { consortium } => return print_fingerprints(&directory, &consortium),
-        Action::Rotate { authority } => {
-            let mut file = directory.read_public_file()?;
-            if authority {
-                file.authorities.push(directory.add_authority()?);
-            } else {
-                file.signing_key = directory.add_signing_key()?;
-            }
-            directory.write_public_file(&file)?;
-        }
+        Action::Rotate(arguments) => rotate_keys(&directory, arguments)?,
     }
     println!(
         "give {} to the operator who proposes the next version",
         directory.get_public_path().display()
     );
+    Ok(())
+}
+
+fn rotate_keys(directory: &KeyDirectory, arguments: RotateArguments) -> anyhow::Result<()> {
+    let RotateArguments { all, authority, operator, issue } = arguments;
+    let mut file = directory.read_public_file()?;
+    let is_group = matches!(file.party, Party::Group(_));
+    ensure!(
+        is_group || !operator,
+        "--operator is for groups, and these keys belong to {}",
+        file.party
+    );
+    let read_name = |path: &PathBuf| Ok(Credentials::load_directory(path)?.parse_name()?);
+    let names: Vec<Name> = issue.iter().map(read_name).collect::<anyhow::Result<_>>()?;
+    if operator || (is_group && file.operator_key.is_none()) {
+        file.operator_key = Some(directory.add_operator_key()?);
+    }
+    if all || !(authority || operator) {
+        file.signing_key = directory.add_signing_key()?;
+    }
+    if all {
+        file.authorities.clear();
+    }
+    if all || authority {
+        file.authorities.push(directory.add_authority()?);
+    }
+    directory.write_public_file(file)?;
+    for (name, path) in names.iter().zip(issue) {
+        directory.issue_certificate(name, &path)?;
+        // A collector has no signing key, and gets none.
+        if !KeyDirectory(path.clone()).list_keys("signing")?.is_empty() {
+            directory.copy_signing_keys(&path)?;
+        }
+    }
     Ok(())
 }
 

@@ -36,7 +36,7 @@ fn set_up_member() -> (Guide, String) {
 #[test]
 fn party_sees_the_fingerprints_that_operators_compare() {
     let (guide, comparison) = set_up_member();
-    for (party, line_count) in [("a", 4), ("m1", 3)] {
+    for (party, line_count) in [("a", 5), ("m1", 3)] {
         let output = guide.try_script(party, "sodalis keys fingerprint", &[]).unwrap();
         assert_eq!(output.lines().count(), line_count, "{output}");
         for line in output.lines() {
@@ -229,7 +229,7 @@ fn operators_that_have_signed_different_proposals_replace_a_lost_group() {
 /// Creates the keys of `successor` for `group`, with the group's history and without its records.
 fn create_successor(guide: &Guide, group: &str, successor: &str) {
     let script = format!(
-        "cp -r ../{group} ../{successor}; cd ../{successor}; rm -rf keys/signed-v1; sodalis keys rotate"
+        "cp -r ../{group} ../{successor}; cd ../{successor}; rm -rf keys/signed-v1; sodalis keys rotate --all --operator"
     );
     guide.try_script(group, &script, &[]).unwrap();
 }
