@@ -1,8 +1,8 @@
 //! What all parts of a node share.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,8 +20,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::observations::{
-    ClockLimit, DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, StallReports,
-    VoterClocks,
+    ClockLimit, DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, VoterClocks,
 };
 use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
@@ -43,14 +42,11 @@ pub struct NodeContext {
     pub liveness: Liveness,
     pub voter_clocks: VoterClocks,
     pub clock_limit: ClockLimit,
-    pub stall_reports: StallReports,
     pub speed: OwnSpeed,
     pub disk_probe: DiskProbe,
     pub progress: EvaluationProgress,
     /// When this node's ledger last grew, or the node started.
     pub ledger_progress_time: Mutex<Option<Instant>>,
-    /// When this node first found that its group is restored.
-    pub restore_time: OnceLock<Instant>,
 }
 
 impl NodeContext {
@@ -145,7 +141,7 @@ impl NodeContext {
     pub fn limit_millis(&self, own_millis: u64) -> u64 {
         let next_epoch = self.replica.get_state().get_head().next_epoch;
         let consortium = self.get_consortium();
-        self.clock_limit.limit_millis(own_millis, next_epoch, &consortium, &self.stall_reports)
+        self.clock_limit.limit_millis(own_millis, next_epoch, &consortium)
     }
 
     /// See [`ClockLimit::compute_lag_millis`].

@@ -23,7 +23,7 @@ mod ticks;
 mod waiting;
 
 pub use config::NodeConfig;
-pub use control::{ChangeNodes, ConfirmRestore, ListDegradedPaths, SetMaintenance};
+pub use control::{ChangeNodes, FoundGroup, ListDegradedPaths, SetMaintenance};
 pub use node::{Node, NodeParameters};
 pub use server::run_node;
 

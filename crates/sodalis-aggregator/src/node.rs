@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::context::NodeContext;
-use crate::control::{create_confirmed_clock, start_control_plane};
+use crate::control::{create_confirmed_clock, found_when_available, start_control_plane};
 use crate::evaluation::start_evaluation;
 use crate::ingest::start_ingest;
 use crate::observations::Liveness;
@@ -84,12 +84,10 @@ impl Node {
             probes: Default::default(),
             voter_clocks: Default::default(),
             clock_limit: Default::default(),
-            stall_reports: Default::default(),
             speed: Default::default(),
             disk_probe: Default::default(),
             progress: Default::default(),
             ledger_progress_time: Default::default(),
-            restore_time: Default::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(async move { match ledger.enforce_retention(retention).await {} });
@@ -99,6 +97,11 @@ impl Node {
         start_ingest(&context, &store, &stages, router, &mut tasks);
         start_evaluation(&context, store, stages, router, registry, &mut tasks);
         Ok(Self { context, _tasks: tasks })
+    }
+
+    /// Declares the consortium new, as [`FoundGroup`](crate::FoundGroup) does, once the group has a leader.
+    pub async fn found_group(&self) {
+        found_when_available(&self.context).await;
     }
 
     /// Returns the committed state that this node has applied.

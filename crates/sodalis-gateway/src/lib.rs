@@ -26,7 +26,6 @@ mod process;
 mod results;
 mod scheduler;
 mod slots;
-mod stall_reports;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -183,7 +182,6 @@ impl Gateway {
             never = self.ledger.enforce_retention(self.retention) => never,
             never = self.remove_expired_records() => never,
             never = self.retry_outbox_changes_periodically() => never,
-            never = self.report_stalls() => never,
         }
     }
 

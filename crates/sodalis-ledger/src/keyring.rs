@@ -6,6 +6,9 @@ use anyhow::{Context, ensure};
 use sodalis_host::parse_private_file;
 use sodalis_protocol::{Keyring, SigningKey};
 
+/// An empty file in the key directory of a test cluster's node. The node founds its group, and deletes it.
+pub const FOUNDING_MARKER_FILE: &str = "new-consortium";
+
 /// Reads every `signing*.key` in `key_directory`. Fails if other users have access to one.
 pub fn read_keyring(key_directory: &Path) -> anyhow::Result<Keyring> {
     let describe_failure = || format!("cannot list {}", key_directory.display());

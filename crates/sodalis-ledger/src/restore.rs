@@ -145,14 +145,7 @@ impl Ledger {
     }
 
     /// Waits until this ledger has every entry that a node or a running gateway has.
-    /// With `needs_quorum`, three groups must answer, unless the ledger is empty like that of a new
-    /// consortium.
-    pub async fn wait_until_current(
-        &self,
-        client: &Client,
-        list_peers: impl Fn() -> Vec<Peer>,
-        needs_quorum: bool,
-    ) {
+    pub async fn wait_until_current(&self, client: &Client, list_peers: impl Fn() -> Vec<Peer>) {
         let genesis = self.storage.consortium.borrow().get_genesis();
         let groups = self.get_groups();
         let max_silent_count = groups.len() - Quorums::new(groups).certificate;
@@ -168,10 +161,7 @@ impl Ledger {
             );
             // A group that has taken a version during the outage would refuse entries under the old keys.
             let may_lack_key = self.may_lack_group_key() || survey.may_lack_group_key();
-            if (needs_quorum || may_lack_key)
-                && head != genesis
-                && silent_groups.len() > max_silent_count
-            {
+            if may_lack_key && head != genesis && silent_groups.len() > max_silent_count {
                 tracing::warn!(
                     "this group has lost its log or missed a version, and waits for three groups' ledgers"
                 );

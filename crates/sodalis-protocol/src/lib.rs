@@ -12,6 +12,7 @@ pub mod liveness;
 mod loss;
 pub mod member_api;
 pub mod quorum;
+pub mod recovery;
 pub mod restart;
 mod signing;
 pub mod submission;

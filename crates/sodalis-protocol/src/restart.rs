@@ -22,7 +22,6 @@ pub struct Fence {
     incarnation: u64,
     /// Whether the time of the restart is still unknown, so that every epoch is fenced.
     is_unbounded: bool,
-    follows_empty_state: bool,
     restart_millis: u64,
     end_epoch: Epoch,
 }
@@ -38,9 +37,8 @@ pub enum FenceRecord {
 impl Fence {
     pub fn apply_record(&mut self, record: FenceRecord) {
         match record {
-            FenceRecord::Begin { incarnation, is_state_empty } => {
+            FenceRecord::Begin { incarnation, .. } => {
                 (self.incarnation, self.is_unbounded) = (incarnation, true);
-                self.follows_empty_state = is_state_empty;
             }
             FenceRecord::End { incarnation, restart_millis, end_epoch } => {
                 if self.is_unbounded && incarnation == self.incarnation {
@@ -64,11 +62,6 @@ impl Fence {
     /// Returns the Unix time of the last restart whose time is known, or 0.
     pub fn get_restart_millis(&self) -> u64 {
         self.restart_millis
-    }
-
-    /// Returns whether the group was new, or had lost its log, at the last restart.
-    pub fn follows_empty_state(&self) -> bool {
-        self.follows_empty_state
     }
 
     /// Returns the record that bounds the fence, if it is unbounded. `restart_millis` must be derived from

@@ -4,23 +4,15 @@
 mod four_groups;
 #[path = "restore/learners.rs"]
 mod learners;
-#[path = "restore/lost_versions.rs"]
-mod lost_versions;
 #[path = "restore/signed_entry.rs"]
 mod signed_entry;
-#[path = "restore/versions.rs"]
-mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use sodalis_aggregator::ConfirmRestore;
 use sodalis_host::{Disk, write_durably};
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
-use sodalis_net::{CallError, Peer};
-use sodalis_protocol::epoch::ReportStall;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
@@ -28,7 +20,7 @@ use sodalis_simulation::cluster::configuration_change::create_changed_consortium
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::world::{Conditions, FileSystem, Machine, World, run_simulation};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 const BODY_DIRECTORY: &str = "ledger/bodies-v1";
@@ -187,51 +179,6 @@ fn restored_consortium_waits_across_restarts_for_the_only_gateway_with_newer_res
 }
 
 #[test]
-fn one_operators_confirmation_ends_the_wait_for_a_gateway() {
-    run_simulation(0, async |world| {
-        let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
-        let cluster = Cluster::start_machines(&world, shape);
-        let expected = restore_without_one_gateway(&cluster, 0).await;
-        cluster.exempt_gateway_permanently(&cluster.gateways[0]);
-        confirm_restore(&cluster).await;
-        check_continuation(&cluster, &cluster.gateways[1], &expected).await;
-    });
-}
-
-fn create_peer(server: &Machine) -> Peer {
-    Peer {
-        party: server.identity.party.clone(),
-        address: World::get_address(&server.identity.name),
-    }
-}
-
-/// Acts as the operator of group b.
-async fn confirm_restore(cluster: &Cluster) {
-    send_confirmation(cluster, ConfirmRestore::default()).await.unwrap();
-}
-
-async fn send_confirmation(cluster: &Cluster, request: ConfirmRestore) -> Result<(), CallError> {
-    let client = cluster.nodes.b[0].get_process().unwrap().create_client();
-    let peer = create_peer(&cluster.nodes.b[1]);
-    client.call_rpc(&peer, &request, Duration::from_secs(5)).await
-}
-
-/// A known issue: the other groups cannot tell this claim from a true one.
-#[test]
-#[should_panic(expected = "the restored groups signed an epoch again")]
-fn faulty_group_that_claims_the_newest_ledger_changes_no_result() {
-    let report = run_simulation(0, async |world| {
-        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-        restore_without_one_gateway(&cluster, 3).await;
-        confirm_restore(&cluster).await;
-        sleep(Duration::from_secs(30)).await;
-        cluster.check_promises(FIRST_EPOCH + 6..FIRST_EPOCH + 7).await;
-    });
-    let violation = report.violations.iter().find(|violation| violation.starts_with("P5"));
-    assert_eq!(violation, None, "the restored groups signed an epoch again");
-}
-
-#[test]
 fn two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -254,59 +201,6 @@ fn two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks() {
         cluster.gateways.iter().for_each(Machine::start_process);
         check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
-}
-
-/// Restarts all groups after a minute, while one member reports a ledger that does not exist.
-/// Returns the time until an epoch that failed in the outage is final.
-fn measure_restart_with_false_report(is_report_sent: bool) -> Duration {
-    let mut duration = Duration::MAX;
-    run_simulation(0, async |world| {
-        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-        cluster.wait_for_result(FIRST_EPOCH + 1).await;
-        let nodes = list_nodes(&cluster, &GroupSet::THREE);
-        nodes.iter().for_each(|node| node.cut_power());
-        sleep(Duration::from_secs(60)).await;
-        nodes.iter().for_each(Machine::start_process);
-        let start_time = Instant::now();
-        let client = cluster.gateways[0].get_process().unwrap().create_client();
-        let send_reports = async |node: &Arc<Machine>| {
-            let (next_epoch, wall_millis) = (FIRST_EPOCH + 5, world.get_unix_millis());
-            let report = ReportStall { next_epoch, is_ledger_uploaded: true, wall_millis };
-            loop {
-                if is_report_sent {
-                    let _ =
-                        client.call_rpc(&create_peer(node), &report, ReportStall::INTERVAL).await;
-                }
-                sleep(Duration::from_millis(150)).await;
-            }
-        };
-        let finalization = async {
-            while cluster.list_results(&cluster.gateways[1]).len() <= 2 {
-                sleep(Duration::from_secs(1)).await;
-            }
-        };
-        tokio::select! {
-            _ = timeout(Duration::from_secs(120), finalization) => {}
-            _ = join_all(nodes.iter().map(send_reports)) => {}
-        }
-        duration = start_time.elapsed();
-    });
-    duration
-}
-
-#[test]
-fn members_false_stall_report_delays_results_after_a_restart_by_40_seconds_at_most() {
-    let [honest, faulty] = [false, true].map(measure_restart_with_false_report);
-    assert!(honest < Duration::from_secs(15), "{honest:?}");
-    assert!(faulty < honest + Duration::from_secs(42), "{faulty:?}, against {honest:?}");
-}
-
-/// A known issue: a rolled-back group may lack the version that verifies a true report.
-#[test]
-#[should_panic(expected = "a false report delays the results")]
-fn members_false_stall_report_delays_no_result() {
-    let duration = measure_restart_with_false_report(true);
-    assert!(duration < Duration::from_secs(30), "a false report delays the results: {duration:?}");
 }
 
 #[test]

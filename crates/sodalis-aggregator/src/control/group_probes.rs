@@ -32,8 +32,7 @@ pub async fn receive_report(
     }
     context.liveness.add_report(sender, report);
     context.get_current_state()?;
-    context.check_freshness()?;
-    context.check_restoration()
+    context.check_freshness()
 }
 
 /// Keeps `group` in `suspected_groups` while most of its voters do not answer.

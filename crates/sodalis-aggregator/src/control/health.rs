@@ -51,7 +51,6 @@ impl NodeContext {
         let state = self.get_current_state()?;
         let group_millis = self.get_group_millis()?;
         self.check_freshness()?;
-        self.check_restoration()?;
         self.check_readiness().map_err(CallError::from_unavailability)?;
         if self.replica.get_status().leader.is_none() {
             return Err(CallError::from_unavailability("the group has no leader"));
@@ -67,6 +66,14 @@ impl NodeContext {
             )));
         }
         let next_epoch = state.get_head().next_epoch;
+        if !state.get_recovery().is_logged(next_epoch) {
+            return Err(CallError::Unavailable(format!(
+                "the group has started without a log, and waits for the other groups to finalize epoch \
+                 {next_epoch}{}; a new consortium needs `sodalis group init`, and several restored \
+                 groups need `sodalis recovery`",
+                self.describe_missing_groups()
+            )));
+        }
         if state.get_fence().covers(next_epoch) {
             return Err(CallError::Unavailable(format!(
                 "the group has restarted, and is fenced for epoch {next_epoch}{}",

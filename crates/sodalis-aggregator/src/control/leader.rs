@@ -128,8 +128,7 @@ async fn propose_records(
         store.send_if_modified(|store| {
             let planner = Planner { store, ..planner };
             match signer.sign_state(&planner, &(&keyring, &*consortium)) {
-                Ok(mut current) => {
-                    current.add_inherited_epochs(&planner, &keyring);
+                Ok(current) => {
                     if current != *statement_set.borrow() {
                         store.insert_own_statement_set(context.group, &current);
                         statement_set.send_replace(current);
@@ -187,16 +186,12 @@ async fn propose_records(
                 tracing::debug!(epoch = %timeline.epoch, stages = ?timeline.stage_millis, "final");
                 last_timeline.send_replace(Some(timeline));
             }
-            if context.is_restored() {
-                records.extend(planner.plan_rosters());
-            } else {
-                let plan = planner.create_plan();
-                (queue, view_timers) = (planner.update_queue(), plan.view_timers);
-                body_fetches.update_tasks(context, &plan.missing_bodies);
-                log_view_changes(&plan.records);
-                publish_adopted_entries(context, &plan.records);
-                records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
-            }
+            let plan = planner.create_plan();
+            (queue, view_timers) = (planner.update_queue(), plan.view_timers);
+            body_fetches.update_tasks(context, &plan.missing_bodies);
+            log_view_changes(&plan.records);
+            publish_adopted_entries(context, &plan.records);
+            records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
         } else {
             store_changes.mark_unchanged();
         }

@@ -3,21 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use sodalis_ledger::{Ledger, LedgerError};
 use sodalis_net::timeouts::MIN_HEDGE_DELAY;
 use sodalis_net::{CallError, Caller, Peer};
-use sodalis_protocol::PerGroup;
 use sodalis_protocol::epoch::{GroupState, Record};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
+use sodalis_protocol::{Epoch, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::restoration::{adopt_next_entries, wait_for_newest_ledger};
 use crate::context::NodeContext;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_ADOPTED_ENTRY_COUNT: u64 = 256;
 
 /// Hands a node entries that its group is about to adopt.
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,14 +105,28 @@ pub async fn adopt_stored_entries(context: &NodeContext) {
         if timeout(MIN_HEDGE_DELAY, context.wait_for_state(is_adopted)).await.is_ok() {
             continue;
         }
-        wait_for_newest_ledger(context).await;
-        if context.replica.get_state().get_head().next_epoch == next_epoch
-            && let Err(error) = adopt_next_entries(context).await
-        {
+        if let Err(error) = adopt_next_entries(context, next_epoch).await {
             tracing::warn!("cannot adopt the stored entries from epoch {next_epoch}: {error}");
             sleep(RETRY_INTERVAL).await;
         }
     }
+}
+
+/// Commits one batch of the stored entries that follow `next_epoch`, the head of the replicated state.
+/// A new log starts with the last batch.
+async fn adopt_next_entries(context: &NodeContext, next_epoch: Epoch) -> anyhow::Result<()> {
+    let mut first_epoch = next_epoch;
+    if context.replica.get_state().get_final_epochs().is_empty() {
+        let end_epoch = context.ledger.get_head().next_epoch;
+        first_epoch = first_epoch.max(Epoch(end_epoch.0.saturating_sub(MAX_ADOPTED_ENTRY_COUNT)));
+    }
+    let entries = context.ledger.read_entries(first_epoch, MAX_ADOPTED_ENTRY_COUNT as usize);
+    let mut entries = entries.await?.into_iter();
+    let first = entries.next().context("the ledger has no entry at its head")?;
+    let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
+    let state = context.replica.propose_records(records.collect()).await?;
+    ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
+    Ok(())
 }
 
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.

@@ -39,7 +39,7 @@ pub async fn get_group_status(
         ],
         roster: Roster::clone(state.get_roster(context.group)),
         leader: context.replica.get_status().leader,
-        head: context.get_final_head(),
+        head: std::cmp::max_by_key(state.get_head(), context.ledger.get_head(), |it| it.next_epoch),
         configuration_version: consortium.get_latest().version,
         epoch_to_announce,
         liveness: liveness.own_report.clone(),

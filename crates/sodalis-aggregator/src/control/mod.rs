@@ -2,6 +2,7 @@
 
 mod administration;
 mod clock_polls;
+mod founding;
 mod group_probes;
 mod health;
 mod leader;
@@ -13,7 +14,6 @@ mod probes;
 mod progress;
 mod readiness;
 mod restart;
-mod restoration;
 mod speed;
 mod speed_rounds;
 mod statements;
@@ -29,8 +29,8 @@ use tokio::task::JoinSet;
 
 pub use administration::{ChangeNodes, ListDegradedPaths, SetMaintenance};
 pub use clock_polls::{GetWallTime, create_confirmed_clock};
+pub use founding::{FoundGroup, found_when_available};
 pub use ledger_sync::PublishEntries;
-pub use restoration::ConfirmRestore;
 
 use crate::context::NodeContext;
 
@@ -52,9 +52,7 @@ pub fn start_control_plane(
     router.add_route(context, member_api::advance_clock);
     router.add_route(context, administration::list_degraded_paths);
     router.add_route(context, administration::change_nodes);
-    router.add_route(context, restoration::answer_query);
-    router.add_route(context, restoration::confirm_restore);
-    router.add_route(context, restoration::receive_stall_report);
+    router.add_route(context, founding::receive_founding);
     router.add_route(context, administration::set_maintenance);
     router.add_route(context, clock_polls::get_wall_time);
     router.add_route(context, group_probes::receive_report);
@@ -73,7 +71,6 @@ pub fn start_control_plane(
     let collected_fence = watch::Sender::default();
     tasks.spawn(restart::collect_final_entries(context.clone(), collected_fence.clone()));
     tasks.spawn(leader::lead_group(context.clone(), store, last_timeline, collected_fence));
-    tasks.spawn(restoration::recover_lost_versions(context.clone()));
     tasks.spawn(ledger_sync::store_final_entries(context.clone()));
     tasks.spawn(ledger_sync::follow_other_nodes(context.clone()));
 }

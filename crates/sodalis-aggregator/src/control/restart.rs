@@ -66,7 +66,7 @@ impl LedgerRefill {
         context: &NodeContext,
         collected_fence: &watch::Sender<Fence>,
     ) {
-        let NodeContext { ledger, client, stall_reports, .. } = context;
+        let NodeContext { ledger, client, .. } = context;
         loop {
             let fence = wait_for_bounded_fence(context).await;
             let refill = async {
@@ -75,8 +75,6 @@ impl LedgerRefill {
                     ledger.wait_until_level(client, &list_other_nodes(context)).await;
                 }
                 drop(collected_fence.subscribe().wait_for(|collected| *collected == fence).await);
-                // An upload may take longer than the collection.
-                ledger.wait_for_offered_entries(stall_reports.get_longest_ledger_end()).await;
             };
             run_until_next_restart(context, fence, refill, || *self.completed_fence.lock() = fence)
                 .await;
@@ -93,11 +91,7 @@ pub async fn collect_final_entries(
     loop {
         let fence = wait_for_bounded_fence(&context).await;
         let list_peers = || list_other_nodes(&context);
-        let collection = context.ledger.wait_until_current(
-            &context.client,
-            list_peers,
-            fence.follows_empty_state(),
-        );
+        let collection = context.ledger.wait_until_current(&context.client, list_peers);
         run_until_next_restart(&context, fence, collection, || {
             _ = collected_fence.send_replace(fence)
         })

@@ -18,8 +18,6 @@ use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::{Consortium, Epoch, GroupId, PerGroup};
 use tokio::time::Instant;
 
-use super::stall_reports::StallReports;
-
 /// The number of other groups that must confirm a large step, whether there are three or four groups.
 const CONFIRMING_GROUP_COUNT: usize = 2;
 
@@ -109,13 +107,7 @@ impl ClockState {
 impl ClockLimit {
     /// Returns `own_millis`, or less if it is ahead of two other groups or of the elapsed time.
     /// `next_epoch` is the first epoch that is not final.
-    pub fn limit_millis(
-        &self,
-        own_millis: u64,
-        next_epoch: Epoch,
-        consortium: &Consortium,
-        stall_reports: &StallReports,
-    ) -> u64 {
+    pub fn limit_millis(&self, own_millis: u64, next_epoch: Epoch, consortium: &Consortium) -> u64 {
         let timing = consortium.get_configuration(next_epoch).timing;
         if timing.clock == ClockKind::Logical {
             return own_millis;
@@ -126,10 +118,7 @@ impl ClockLimit {
             own_millis,
             [final_millis, timing.get_close_millis(next_epoch)],
             timing.vote_deadline_ms,
-            |millis| {
-                let configuration = consortium.get_configuration(consortium.get_epoch_at(millis));
-                stall_reports.have_clocks_passed(configuration, millis)
-            },
+            |_| false,
         )
     }
 

@@ -7,7 +7,6 @@ mod liveness;
 mod probes;
 mod progress;
 mod speed;
-mod stall_reports;
 mod voter_clocks;
 
 pub use clock_limit::ClockLimit;
@@ -16,5 +15,4 @@ pub use liveness::Liveness;
 pub use probes::{NodeCondition, Probes};
 pub use progress::EvaluationProgress;
 pub use speed::OwnSpeed;
-pub use stall_reports::StallReports;
 pub use voter_clocks::{ClockReading, VoterClocks};

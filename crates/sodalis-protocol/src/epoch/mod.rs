@@ -14,7 +14,6 @@
 
 mod admission;
 mod delays;
-mod handover;
 mod instance;
 mod manifest_agreement;
 mod node_speed;
@@ -26,7 +25,6 @@ mod record;
 mod roster;
 mod sealing;
 mod signer;
-mod stall_report;
 mod stalls;
 mod state;
 mod statement_store;
@@ -47,7 +45,6 @@ pub use record::{LocalVote, Record};
 pub use roster::{MAX_NODE_COUNT, NodeWeights, Resource, Roster, RosterNode};
 pub use sealing::{Abstain, Abstention, Participation};
 pub use signer::StatementSigner;
-pub use stall_report::ReportStall;
 pub use stalls::{NodeProgress, Stall, StallDetector};
 pub use state::{EPOCH_WINDOW, FinalEpoch, GroupState};
 pub use statement_store::StatementStore;

@@ -19,7 +19,7 @@ pub type MissingBodies = BTreeMap<(Epoch, Digest), GroupSet>;
 impl Planner<'_> {
     /// Adds the records that lead to the decided outcome of the closed `epoch`.
     pub(super) fn plan_outcome(&self, epoch: Epoch, plan: &mut Plan) {
-        if epoch < self.min_outcome_epoch {
+        if !self.may_sign_outcome(epoch) {
             return;
         }
         let (instance, open) =
@@ -44,6 +44,23 @@ impl Planner<'_> {
                 plan.missing_bodies.insert((epoch, body_hash), holders.collect());
             }
         }
+    }
+
+    /// Returns whether the group takes part in the agreement on the outcome of `epoch`.
+    ///
+    /// It leaves an epoch from before its log to the other groups. Two of three cannot publish a result
+    /// for which both have voted, so it then helps with that result, but never with a failure.
+    pub(super) fn may_sign_outcome(&self, epoch: Epoch) -> bool {
+        let find_result = |group| {
+            let input = self.store.get_statements(epoch, group).outcome.input.as_ref()?;
+            input.phase.0.get_manifest_hash().map(|hash| (hash, input.phase.0.get_body_hash()))
+        };
+        let is_awaited = || match *self.list_other_groups(epoch).as_slice() {
+            [first, second] => find_result(first).is_some_and(|it| Some(it) == find_result(second)),
+            _ => false,
+        };
+        epoch >= self.min_outcome_epoch
+            && (self.state.get_recovery().is_logged(epoch) || is_awaited())
     }
 
     /// Requests the bodies of the recent results that became final without this group, whose
@@ -117,6 +134,10 @@ impl<'a> OutcomeRules<'a> {
         if let Some(body_hash) = stored_values.filter_map(|it| it.value.get_body_hash()).next() {
             return Some(LocalVote::Publish { body_hash });
         }
+        if !planner.state.get_recovery().is_logged(epoch) {
+            let is_withheld = self.valid_values.first()?.value.get_body_hash().is_none();
+            return is_withheld.then_some(LocalVote::Withhold);
+        }
         if let Some(reason) = self.find_abort_reason_of_others() {
             return Some(LocalVote::Abort(reason));
         }
@@ -167,7 +188,9 @@ impl ValueRules for OutcomeRules<'_> {
                         == self.planner.consortium.get_configuration_hash(self.epoch)
                 }
                 Outcome::Failed => {
-                    self.open.has_content(value) || find_failure_votes(&self.votes).is_some()
+                    self.planner.state.get_recovery().is_logged(self.epoch)
+                        && (self.open.has_content(value)
+                            || find_failure_votes(&self.votes).is_some())
                 }
             }
     }

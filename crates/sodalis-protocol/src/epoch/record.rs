@@ -10,6 +10,7 @@ use super::version2::LegacyRecord;
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
 use crate::ledger::{AbortReason, Entry, Manifest, Vote};
+use crate::recovery::RecoveryRecord;
 use crate::restart::FenceRecord;
 use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
 
@@ -95,6 +96,7 @@ pub enum Record {
     Legacy(LegacyRecord),
     Fence(FenceRecord),
     SetMaintenance(bool),
+    Recovery(RecoveryRecord),
 }
 
 impl Record {

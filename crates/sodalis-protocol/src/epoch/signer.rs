@@ -44,7 +44,7 @@ impl StatementSigner {
                 open: open.clone(),
                 configuration_hash: planner.consortium.get_configuration_hash(epoch),
                 signs_manifest: !planner.is_fenced(epoch),
-                signs_outcome: epoch >= planner.min_outcome_epoch,
+                signs_outcome: planner.may_sign_outcome(epoch),
             };
             if self.cache.get(&epoch).is_none_or(|(cached, _)| *cached != input) {
                 let statements = Arc::new(sign_epoch(group, epoch, &input, keys)?);

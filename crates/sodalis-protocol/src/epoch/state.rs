@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, Participation, Record, Roster, UnsignedEntry};
+use super::{EpochState, LocalVote, Participation, Record, Roster, UnsignedEntry};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
 use crate::ledger::{ChainHead, Entry, Manifest, Outcome};
+use crate::recovery::RecoveryState;
 use crate::restart::Fence;
 use crate::submission::Verdict;
 use crate::{Consortium, Digest, Epoch, GroupId, Name, PerGroup};
@@ -36,6 +37,7 @@ pub struct GroupState {
     pub(super) rosters: PerGroup<Arc<Roster>>,
     pub(super) logical_millis: u64,
     pub(super) fence: Fence,
+    pub(super) recovery: RecoveryState,
     pub(super) is_in_maintenance: bool,
 }
 
@@ -48,6 +50,7 @@ impl GroupState {
             rosters: PerGroup::default(),
             logical_millis: 0,
             fence: Fence::default(),
+            recovery: RecoveryState::default(),
             is_in_maintenance: false,
         }
     }
@@ -100,6 +103,8 @@ impl GroupState {
                 open.manifest = open.find_decided_manifest().cloned();
             }),
             Record::StoreBody { epoch, body_hash } => self.record_stored_body(epoch, body_hash),
+            Record::Vote { epoch, vote: LocalVote::Abort(_) }
+                if !self.recovery.is_logged(epoch) => {}
             Record::Vote { epoch, vote } => self.update_epoch(epoch, |open| open.cast_vote(vote)),
             Record::Adopt(entry) => self.adopt_entry(entry),
             Record::AdoptApproved { epoch, hash, signatures } => {
@@ -127,7 +132,11 @@ impl GroupState {
                 self.logical_millis = self.logical_millis.max(unix_millis);
             }
             Record::Legacy(record) => self.apply_legacy_record(record),
-            Record::Fence(record) => self.fence.apply_record(record),
+            Record::Fence(record) => {
+                self.fence.apply_record(record);
+                self.recovery.observe_fence(record, &self.fence);
+            }
+            Record::Recovery(record) => self.recovery.apply_record(record),
             Record::SetMaintenance(is_in_maintenance) => self.is_in_maintenance = is_in_maintenance,
         }
     }
@@ -279,9 +288,14 @@ impl GroupState {
         &self.fence
     }
 
-    /// Returns whether the group has neither adopted nor signed an entry.
+    pub fn get_recovery(&self) -> &RecoveryState {
+        &self.recovery
+    }
+
+    /// Returns whether the log is new. One of release 0.3.0 has no fence, but has entries.
     pub fn is_empty(&self) -> bool {
-        self.final_epochs.is_empty()
+        self.fence == Fence::default()
+            && self.final_epochs.is_empty()
             && self.open_epochs.values().all(|open| open.unsigned_entry.is_none())
     }
 

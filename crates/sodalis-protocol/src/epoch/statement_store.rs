@@ -151,12 +151,6 @@ impl StatementStore {
         self.entries = self.entries.split_off(&epoch);
     }
 
-    pub(super) fn list_epochs(
-        &self,
-    ) -> impl Iterator<Item = (Epoch, &PerGroup<Arc<EpochStatements>>)> {
-        self.statements.iter().map(|(epoch, statements)| (*epoch, statements))
-    }
-
     pub(super) fn get_statements(&self, epoch: Epoch, group: GroupId) -> &EpochStatements {
         self.statements.get(&epoch).map_or(&NO_STATEMENTS, |known| &known[group])
     }

@@ -10,7 +10,7 @@ use sodalis_protocol::epoch::{
 use sodalis_protocol::ledger::{AbortReason, Status};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, GroupId, Keyring, SigningKey};
+use sodalis_protocol::{Digest, GroupId};
 
 use crate::group::{
     FIRST, Group, ID, SECOND, create_groups, exchange_statement_sets, exchange_until,
@@ -190,70 +190,6 @@ fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
     assert_eq!(groups[0].state.get_roster(GroupId::A).get_configuration_version(), 2);
 }
 
-fn replace_group_c(groups: &mut [Group; 3]) {
-    let mut consortium = (*groups[0].consortium).clone();
-    let successor_key = SigningKey::generate_random();
-    let mut handover = consortium.get_latest().create_successor(FIRST + 5);
-    handover.replaced_group = Some(GroupId::C);
-    handover.groups.c.signing_key = successor_key.get_public_key();
-    let mut signed = TestConsortium::sign_configuration(handover);
-    signed.signatures.as_mut().unwrap().c =
-        successor_key.sign_digest(signed.configuration.compute_hash());
-    consortium.append_version(signed).unwrap();
-    groups[2] = Group { keyring: Keyring::new([successor_key]), ..Group::new(GroupId::C) };
-    groups.iter_mut().for_each(|group| group.consortium = Arc::new(consortium.clone()));
-}
-
-#[test]
-fn successor_completes_the_result_that_both_survivors_voted_for() {
-    for round_count in 0..3 {
-        let mut groups = create_groups::<3>();
-        let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-        exchange_until(&mut groups, unix_millis, has_first_vote);
-        exchange_statement_sets(&mut groups, round_count, unix_millis);
-        exchange_statement_sets(&mut groups[..2], 40, unix_millis);
-        assert_eq!(groups[0].state.get_head().next_epoch, FIRST, "two groups wait for the third");
-
-        replace_group_c(&mut groups);
-        let entry = finish_first_epoch(&mut groups, unix_millis);
-        assert_eq!(entry.outcome.get_status(), Status::Withheld, "round_count={round_count}");
-    }
-}
-
-/// Members that have not installed a pending handover cannot verify the successor's signature.
-#[test]
-fn successor_signs_nothing_for_an_epoch_that_the_survivors_can_fail() {
-    let mut groups = create_accepting_groups(1);
-    let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_until(&mut groups, close_millis, has_first_manifest);
-    groups[0]
-        .state
-        .apply_record(Record::Vote { epoch: FIRST, vote: LocalVote::Publish { body_hash: ID } });
-    replace_group_c(&mut groups);
-    exchange_until(&mut groups, close_millis + 20_000, |group| {
-        assert!(group.id != GroupId::C || group.sign_state().epochs.is_empty());
-        group.state.get_head().next_epoch > FIRST
-    });
-    assert_eq!(list_failure_reasons(&groups[2]), [Some(AbortReason::Timeout)]);
-}
-
-/// The faulty group b can assemble the result's entry, and now runs as if it had aborted.
-#[test]
-fn successor_and_a_faulty_survivor_cannot_fail_a_signed_result() {
-    let mut groups = create_groups::<3>();
-    let close_millis = groups[0].consortium.get_close_millis(FIRST);
-    exchange_until(&mut groups, close_millis + 5_000, has_first_approval);
-    let mut aborting_groups = [GroupId::B, GroupId::C].map(Group::new);
-    replace_group_c(&mut groups);
-    let honest_set = groups[0].sign_state();
-    groups[2].receive_statement_set(GroupId::A, &honest_set).unwrap();
-    while !has_first_approval(&aborting_groups[0]) {
-        exchange_statement_sets(&mut aborting_groups, 1, close_millis + 20_000);
-        groups[2].receive_statement_set(GroupId::B, &aborting_groups[0].sign_state()).unwrap();
-        assert_eq!(groups[2].sign_state().epochs[&FIRST], Arc::default());
-    }
-}
-
 #[test]
 fn timeline_names_the_group_that_an_epoch_waited_for() {
     let (mut groups, mut recorder) = (create_accepting_groups(1), TimelineRecorder::default());
@@ -285,18 +221,4 @@ fn log_of_a_normal_epoch_does_not_grow_with_the_contributors() {
         byte_count
     };
     assert_eq!(count_log_bytes(5), count_log_bytes(20));
-}
-
-#[test]
-fn replaced_group_that_still_runs_never_votes_against_the_result_that_it_signed() {
-    let mut groups = create_groups::<3>();
-    let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
-    exchange_until(&mut groups, unix_millis, has_first_approval);
-    let mut predecessor = std::mem::replace(&mut groups[2], Group::new(GroupId::C));
-    let expected = predecessor.sign_state();
-    assert!(expected.epochs[&FIRST].approval.is_some());
-
-    replace_group_c(&mut groups);
-    predecessor.consortium = groups[0].consortium.clone();
-    assert_eq!(predecessor.sign_state().epochs[&FIRST].vote, expected.epochs[&FIRST].vote);
 }

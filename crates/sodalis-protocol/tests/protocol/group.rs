@@ -117,9 +117,7 @@ impl Group {
 
     pub fn sign_state(&self) -> StatementSet {
         let (planner, keys) = (self.create_planner(0, 0), (&self.keyring, &*self.consortium));
-        let mut statement_set = StatementSigner::default().sign_state(&planner, &keys).unwrap();
-        statement_set.add_inherited_epochs(&planner, &self.keyring);
-        statement_set
+        StatementSigner::default().sign_state(&planner, &keys).unwrap()
     }
 
     /// Also fetches the missing bodies at once. Returns the encoded size of the records.

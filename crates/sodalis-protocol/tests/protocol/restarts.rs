@@ -78,12 +78,18 @@ fn groups_with_old_disks_sign_again_what_they_chained_to_the_failure_of_a_result
     }
 }
 
-/// Replaces the group's log with an empty one, just after the first close.
-fn restart_with_empty_log(group: &mut Group) {
+pub fn restart_with_empty_log(group: &mut Group) {
+    restart_group(group, true);
+}
+
+fn restart_with_old_log(group: &mut Group) {
+    restart_group(group, false);
+}
+
+/// Erases the group's records, just after the first close.
+fn restart_group(group: &mut Group, is_state_empty: bool) {
     *group = Group::with_groups(group.id, group.consortium.get_groups());
-    group
-        .state
-        .apply_record(Record::Fence(FenceRecord::Begin { incarnation: 1, is_state_empty: true }));
+    group.state.apply_record(Record::Fence(FenceRecord::Begin { incarnation: 1, is_state_empty }));
     let end = group
         .state
         .get_fence()
@@ -118,7 +124,7 @@ fn one_restart_fails_no_epoch_and_two_fail_it_at_once() {
     }
     for mut groups in [create_groups::<3>().into(), Vec::from(create_groups::<4>())] {
         let unix_millis = groups[0].consortium.get_close_millis(FIRST);
-        groups[..2].iter_mut().for_each(restart_with_empty_log);
+        groups[..2].iter_mut().for_each(restart_with_old_log);
         let entry = finish_first_epoch(&mut groups, unix_millis);
         assert_eq!(entry.get_failure_reason(), Some(AbortReason::Timeout));
     }
@@ -129,7 +135,7 @@ fn fenced_groups_sign_no_acceptance_but_finish_a_decided_manifest() {
     let mut groups = create_groups::<4>();
     let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 5_000;
     exchange_until(&mut groups, unix_millis, has_first_manifest);
-    groups[..3].iter_mut().for_each(restart_with_empty_log);
+    groups[..3].iter_mut().for_each(restart_with_old_log);
     let member = TestConsortium::get_member_name(0);
     let accept = Record::Accept { epoch: FIRST, member: member.clone(), submission_id: ID };
     groups[0].state.apply_record(accept);

@@ -74,6 +74,7 @@ struct SharedState {
     /// The `consortium.toml` of each machine on which it is not `consortium`.
     installed_consortiums: watch::Sender<BTreeMap<Name, Arc<Consortium>>>,
     history: Mutex<History>,
+    founded_groups: Mutex<PerGroup<bool>>,
     running_nodes: Mutex<BTreeMap<Name, Weak<Node>>>,
     planted_bug: Mutex<Option<PlantedBug>>,
 }
@@ -129,6 +130,7 @@ impl Cluster {
             consortium,
             installed_consortiums: watch::Sender::default(),
             history: Mutex::default(),
+            founded_groups: Mutex::default(),
             running_nodes: Mutex::default(),
             planted_bug: Mutex::default(),
         });

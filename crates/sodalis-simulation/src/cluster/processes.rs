@@ -10,7 +10,7 @@ use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_ledger::{BodyId, Ledger, VersionStore};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, Keyring, Name};
+use sodalis_protocol::{Consortium, Epoch, Keyring, Name, Party};
 use sodalis_sketch::Findings;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -63,6 +63,14 @@ pub async fn run_node(
         sleep(RESTART_DELAY).await;
     };
     shared.running_nodes.lock().insert(identity.name.clone(), Arc::downgrade(&node));
+    let found_group = async {
+        if let Party::Group(group) = identity.party
+            && !shared.founded_groups.lock()[group]
+        {
+            node.found_group().await;
+            shared.founded_groups.lock()[group] = true;
+        }
+    };
     let report_health = async {
         loop {
             process.set_ready(node.check_health().is_ok());
@@ -70,7 +78,11 @@ pub async fn run_node(
         }
     };
     let follow = follow_versions(&process, &versions, node.get_ledger(), &shared);
-    tokio::join!(report_health, OptionFuture::from((!ignores_versions).then_some(follow)));
+    tokio::join!(
+        found_group,
+        report_health,
+        OptionFuture::from((!ignores_versions).then_some(follow))
+    );
 }
 
 pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {

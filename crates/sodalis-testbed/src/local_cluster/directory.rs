@@ -15,6 +15,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::BlocklistSettings;
 use sodalis_generator::AddressPlan;
+use sodalis_ledger::FOUNDING_MARKER_FILE;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, SignedConfiguration};
 use sodalis_protocol::{Configuration, Consortium, Name, Party, PerGroup};
 use toml::{Table, Value};
@@ -160,6 +161,9 @@ impl ClusterDirectory {
                     name,
                     *role == Role::Aggregator,
                 )?;
+            }
+            if *role == Role::Aggregator {
+                write_file(&directory.join("keys").join(FOUNDING_MARKER_FILE), "")?;
             }
             write_file(&directory.join("config.toml"), &self.create_config(process)?.to_string())?;
         }

@@ -1,7 +1,7 @@
 //! `sodalis group`.
 
 use anyhow::bail;
-use sodalis_aggregator::{ChangeNodes, ConfirmRestore, SetMaintenance};
+use sodalis_aggregator::{ChangeNodes, FoundGroup, SetMaintenance};
 use sodalis_protocol::{Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
@@ -17,6 +17,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Declare that the consortium is new; never run this after a loss of data
+    Init,
     /// List the group's nodes
     List,
     /// Make these running nodes the voters; all others go on without voting
@@ -33,12 +35,6 @@ enum Action {
     /// Prepare for stopping the whole group, in a consortium of four
     #[command(subcommand)]
     Maintenance(Maintenance),
-    /// Let restored groups continue without every gateway; any newer result gets a second history
-    ConfirmRestore {
-        /// Continue although these members' gateways report newer results
-        #[arg(long, value_name = "MEMBER", num_args = 1..)]
-        ignore_member: Vec<Name>,
-    },
 }
 
 #[derive(clap::Subcommand)]
@@ -59,9 +55,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
         Action::Remove { name } => ChangeNodes::Remove(name),
-        Action::ConfirmRestore { ignore_member } => {
-            let request = ConfirmRestore { ignored_members: ignore_member };
-            return Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?);
+        Action::Init => {
+            connection.call_group(group, &FoundGroup).await?;
+            println!("group {group} is initialized");
+            return Ok(());
         }
         Action::Maintenance(Maintenance::Start) => {
             return start_maintenance(&connection, group).await;
