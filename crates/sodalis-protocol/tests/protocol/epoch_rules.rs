@@ -14,7 +14,7 @@ use sodalis_protocol::{Digest, GroupId};
 
 use crate::group::{
     FIRST, Group, ID, SECOND, create_groups, exchange_statement_sets, exchange_until,
-    finish_first_epoch, has_first_approval, has_first_manifest, has_first_vote,
+    finish_first_epoch, has_first_manifest,
 };
 
 #[test]

@@ -4,7 +4,7 @@ use anyhow::bail;
 use sodalis_aggregator::{ChangeNodes, FoundGroup, SetMaintenance};
 use sodalis_protocol::{Name, Party};
 
-use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
+use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::maintenance::start_maintenance;
 
 #[derive(clap::Args)]
@@ -51,7 +51,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Party::Group(group) = connection.transport.get_identity().party else {
         bail!("this command needs the configuration file of an aggregator node");
     };
-    let (peer, status) = connection.query_group(group).await?;
+    let (_, status) = connection.query_group(group).await?;
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
         Action::Remove { name } => ChangeNodes::Remove(name),
