@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::progress::{compute_stall_timeout, detect_delays, detect_stalls};
+use super::proposals::collect_signatures;
 use super::restart::{LedgerRefill, plan_fence_end};
 use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
@@ -49,6 +50,7 @@ pub async fn lead_group(
             () = hand_over_if_unusable(&context) => {}
             () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
             () = adopt_stored_entries(&context) => {}
+            () = collect_signatures(&context) => {}
             () = refill.refill_after_restarts(&context, &collected_fence) => {}
             () = propose_records(&context, &store, &statement_set, &refill, &conflicts, &last_timeline) => {}
         }

@@ -13,6 +13,7 @@ mod member_api;
 mod metrics;
 mod probes;
 mod progress;
+mod proposals;
 mod readiness;
 mod restart;
 mod speed;
@@ -56,6 +57,8 @@ pub fn start_control_plane(
     router.add_route(context, administration::change_nodes);
     router.add_route(context, founding::receive_founding);
     router.add_route(context, administration::set_maintenance);
+    router.add_route(context, proposals::submit_proposal);
+    router.add_route(context, proposals::list_proposals);
     router.add_route(context, clock_polls::get_wall_time);
     router.add_route(context, group_probes::receive_report);
     router.add_route(context, liveness::serve_view);

@@ -25,7 +25,7 @@ pub(crate) use history::deduplicate_addresses;
 pub use history::{Consortium, SignedConfiguration};
 pub use pool::{
     ListProposals, MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, ProposalPool, SubmitProposal,
-    merge_proposal, select_signed_proposal,
+    merge_proposal, select_signed_proposal, select_valid_proposals,
 };
 pub use proposal::{Proposal, Signer};
 pub use timing::{ClockKind, Timing};

@@ -51,6 +51,16 @@ impl ProposalPool {
     }
 }
 
+/// Returns the valid successors of `parent` in a group's `response` to [`ListProposals`].
+pub fn select_valid_proposals(
+    mut response: Vec<Arc<Proposal>>,
+    parent: &Configuration,
+) -> Vec<Arc<Proposal>> {
+    response.truncate(MAX_PROPOSAL_COUNT);
+    response.retain(|proposal| proposal.verify_incomplete(parent).is_ok());
+    response
+}
+
 /// Appends `proposal` to `proposals`, or adds its signatures to the copy there.
 pub fn merge_proposal(proposals: &mut Vec<Arc<Proposal>>, proposal: Arc<Proposal>) {
     match proposals.iter_mut().find(|known| known.configuration == proposal.configuration) {

@@ -8,8 +8,8 @@ use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
-use super::hashing::HASH_VERSION;
-use super::{Configuration, ConfigurationError};
+use super::{Configuration, ConfigurationError, MAX_PROPOSAL_BYTES};
+use crate::rpc::encode_value;
 use crate::{Digest, GroupId, PublicKey, Signature, SigningKey};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,7 +137,7 @@ impl Proposal {
                 format!("it changes group {group}, whose operator has not signed")
             }
             None if current_count < min_current_count => {
-                format!("{current_count} current operators have signed, not {min_current_count}")
+                format!("{current_count} of the {min_current_count} required operators have signed")
             }
             None => return Ok(()),
         };
@@ -147,13 +147,17 @@ impl Proposal {
     fn check_contents(&self, parent: &Configuration) -> Result<(), String> {
         let proposed = &self.configuration;
         proposed.check_parent(Some(parent))?;
-        if proposed.hash_version != HASH_VERSION || proposed.base_version.is_some() {
+        if proposed.base_version.is_some() {
+            return Err("a proposal cannot have a base_version; propose it again".to_owned());
+        }
+        let size = encode_value(proposed).len();
+        if size > MAX_PROPOSAL_BYTES {
             return Err(format!(
-                "a proposal needs hash_version {HASH_VERSION} and no base_version; propose it again \
-                 with this release"
+                "its size, {size} bytes, exceeds the limit of {MAX_PROPOSAL_BYTES}"
             ));
         }
         proposed.check_settings()?;
+        proposed.layout.check_sketch_size().map_err(|error| format!("layout: {error}"))?;
         proposed.check_parties()?;
         proposed.check_changes(parent)
     }

@@ -9,6 +9,7 @@ use super::Roster;
 use super::version2::LegacyRecord;
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
+use crate::config::Proposal;
 use crate::ledger::{AbortReason, Entry, Manifest, Vote};
 use crate::recovery::RecoveryRecord;
 use crate::restart::FenceRecord;
@@ -97,6 +98,7 @@ pub enum Record {
     Fence(FenceRecord),
     SetMaintenance(bool),
     Recovery(RecoveryRecord),
+    AddProposal(Arc<Proposal>),
 }
 
 impl Record {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{EpochState, LocalVote, Participation, Record, Roster, UnsignedEntry};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
+use crate::config::ProposalPool;
 use crate::ledger::{ChainHead, Entry, Manifest, Outcome};
 use crate::recovery::RecoveryState;
 use crate::restart::Fence;
@@ -39,6 +40,7 @@ pub struct GroupState {
     pub(super) fence: Fence,
     pub(super) recovery: RecoveryState,
     pub(super) is_in_maintenance: bool,
+    pub(super) proposals: ProposalPool,
 }
 
 impl GroupState {
@@ -52,6 +54,7 @@ impl GroupState {
             fence: Fence::default(),
             recovery: RecoveryState::default(),
             is_in_maintenance: false,
+            proposals: ProposalPool::default(),
         }
     }
 
@@ -138,6 +141,7 @@ impl GroupState {
             }
             Record::Recovery(record) => self.recovery.apply_record(record),
             Record::SetMaintenance(is_in_maintenance) => self.is_in_maintenance = is_in_maintenance,
+            Record::AddProposal(proposal) => self.proposals.insert(proposal),
         }
     }
 
@@ -297,6 +301,10 @@ impl GroupState {
         self.fence == Fence::default()
             && self.final_epochs.is_empty()
             && self.open_epochs.values().all(|open| open.unsigned_entry.is_none())
+    }
+
+    pub fn get_proposals(&self) -> &ProposalPool {
+        &self.proposals
     }
 
     pub fn is_in_maintenance(&self) -> bool {

@@ -7,6 +7,7 @@ mod group;
 mod model_check;
 mod node_speed;
 mod placement;
+mod proposals;
 mod restarts;
 mod results;
 mod sealing;
