@@ -9,8 +9,9 @@ use prometheus_client::registry::Registry;
 use sodalis_aggregator::{Node, NodeParameters};
 use sodalis_gateway::{Gateway, GatewayParameters, SubmissionSettings};
 use sodalis_ledger::{BodyId, Ledger, VersionStore};
+use sodalis_protocol::config::Approvals;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Epoch, Keyring, Name};
+use sodalis_protocol::{Consortium, Epoch, Keyring, Name, Party};
 use sodalis_sketch::Findings;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -63,6 +64,14 @@ pub async fn run_node(
         sleep(RESTART_DELAY).await;
     };
     shared.running_nodes.lock().insert(identity.name.clone(), Arc::downgrade(&node));
+    let found_group = async {
+        if let Party::Group(group) = identity.party
+            && !shared.founded_groups.lock()[group]
+        {
+            node.found_group().await;
+            shared.founded_groups.lock()[group] = true;
+        }
+    };
     let report_health = async {
         loop {
             process.set_ready(node.check_health().is_ok());
@@ -70,7 +79,11 @@ pub async fn run_node(
         }
     };
     let follow = follow_versions(&process, &versions, node.get_ledger(), &shared);
-    tokio::join!(report_health, OptionFuture::from((!ignores_versions).then_some(follow)));
+    tokio::join!(
+        found_group,
+        report_health,
+        OptionFuture::from((!ignores_versions).then_some(follow))
+    );
 }
 
 pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
@@ -113,9 +126,18 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
     };
     tokio::select! {
         biased;
+        () = approve_operators(&gateway, versions.watch_consortium()) => {}
         never = submit_reports => match never {},
         () = record_deliveries(&process, gateway.get_ledger(), &shared) => {}
         () = follow_versions(&process, &versions, gateway.get_ledger(), &shared) => {}
+    }
+}
+
+/// A simulated member approves every operator at once.
+async fn approve_operators(gateway: &Gateway, mut history: watch::Receiver<Arc<Consortium>>) {
+    history.mark_changed();
+    while history.changed().await.is_ok() {
+        gateway.set_approvals(Approvals::from_history(&history.borrow()));
     }
 }
 

@@ -15,6 +15,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::BlocklistSettings;
 use sodalis_generator::AddressPlan;
+use sodalis_ledger::FOUNDING_MARKER_FILE;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, SignedConfiguration};
 use sodalis_protocol::{Configuration, Consortium, Name, Party, PerGroup};
 use toml::{Table, Value};
@@ -161,6 +162,9 @@ impl ClusterDirectory {
                     *role == Role::Aggregator,
                 )?;
             }
+            if *role == Role::Aggregator {
+                write_file(&directory.join("keys").join(FOUNDING_MARKER_FILE), "")?;
+            }
             write_file(&directory.join("config.toml"), &self.create_config(process)?.to_string())?;
         }
         write_file(&self.get_consortium_path(), &consortium.encode_file())?;
@@ -172,6 +176,7 @@ impl ClusterDirectory {
         let groups = PerGroup::from_fn(specification.groups, |group| {
             let party = Party::Group(group);
             GroupConfiguration {
+                operator_key: None,
                 networks: self.list_networks(&party),
                 signing_key: keys[&party].signing_key.get_public_key(),
                 authorities: vec![keys[&party].authority.certificate_pem.clone()],
