@@ -51,6 +51,16 @@ impl ProposalPool {
     }
 }
 
+/// Returns the valid successors of `parent` in a group's `response` to [`ListProposals`].
+pub fn select_valid_proposals(
+    mut response: Vec<Arc<Proposal>>,
+    parent: &Configuration,
+) -> Vec<Arc<Proposal>> {
+    response.truncate(MAX_PROPOSAL_COUNT);
+    response.retain(|proposal| proposal.verify_incomplete(parent).is_ok());
+    response
+}
+
 /// Appends `proposal` to `proposals`, or adds its signatures to the copy there.
 pub fn merge_proposal(proposals: &mut Vec<Arc<Proposal>>, proposal: Arc<Proposal>) {
     match proposals.iter_mut().find(|known| known.configuration == proposal.configuration) {
@@ -78,7 +88,7 @@ pub struct SubmitProposal(pub Proposal);
 impl Rpc for SubmitProposal {
     const METHOD: &'static str = "consortium.submit_proposal.v1";
     const ACCESS: Access = Access::OwnParty;
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::LongPoll;
     type Response = ();
 }
 
@@ -97,7 +107,7 @@ impl ListProposals {
 impl Rpc for ListProposals {
     const METHOD: &'static str = "consortium.list_proposals.v1";
     const ACCESS: Access = Access::Consortium;
-    const LANE: Lane = Lane::Bulk;
+    const LANE: Lane = Lane::LongPoll;
     const MAX_FOREIGN_RESPONSE_BYTES: usize = (MAX_PROPOSAL_COUNT + 1) * MAX_PROPOSAL_BYTES;
     type Response = Option<Vec<Arc<Proposal>>>;
 }
