@@ -59,8 +59,7 @@ impl OutputPolicy {
         current: &[IpNet],
     ) -> Blocklist {
         let matches = candidates.iter().filter(|entry| self.matches_evidence(&entry.evidence));
-        let (mut entries, mut summary) =
-            (Vec::from_iter(matches.copied()), blocklist.summary.clone());
+        let (mut entries, mut summary) = (Vec::from_iter(matches), blocklist.summary.clone());
         let max_count = self.max_entries.map_or(usize::MAX, NonZeroUsize::get);
         summary.enforce = self.enforce.unwrap_or(summary.enforce);
         summary.stale = summary.is_stale_for(self.min_members);
@@ -68,7 +67,7 @@ impl OutputPolicy {
         summary.omitted_count +=
             retain_strongest(&mut entries, max_count, current.iter().copied(), |e| e.to_listing());
         summary.entry_count = entries.len();
-        Blocklist { summary, entries }
+        Blocklist { summary, entries: entries.into_iter().copied().collect() }
     }
 }
 
