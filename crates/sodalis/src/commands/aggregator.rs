@@ -22,7 +22,6 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    crate::allocator::retain_freed_pages();
     let config = NodeConfig::read_file(&arguments.config)?;
     start_compute_threads(COMPUTE_NICENESS)
         .context("cannot lower the compute threads' priority")?;

@@ -16,7 +16,6 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    crate::allocator::retain_freed_pages();
     let runtime = create_gateway_runtime()?;
     if arguments.withdraw {
         return runtime.block_on(withdraw_entries(&arguments.config));

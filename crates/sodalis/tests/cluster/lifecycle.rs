@@ -99,7 +99,7 @@ fn gateway_renews_its_heap_reserve() {
     const RESERVE_PAGE_COUNT: u64 = (96 << 20) / 4096;
     let mut cluster = TestCluster::start_processes("");
     cluster.kill_process("m01");
-    let environment = [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")];
+    let environment = [("_RJEM_MALLOC_CONF", "dirty_decay_ms:0,thp:never")];
     cluster.restart_with_environment("m01", &environment);
     let path = format!("/proc/{}/stat", cluster.get_process("m01").pid);
     let count_faults = || -> u64 {

@@ -13,7 +13,7 @@ use crate::support::*;
 
 /// As in the product, so that times and resident memory are comparable.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const WEEK_EPOCH_COUNT: u32 = 7 * 8640;
 const PATHS: [&str; 17] = [
