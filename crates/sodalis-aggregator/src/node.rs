@@ -6,7 +6,7 @@ use std::time::Duration;
 use prometheus_client::registry::Registry;
 use sodalis_consensus::{Replica, ReplicaConfig};
 use sodalis_host::Host;
-use sodalis_ledger::Ledger;
+use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::liveness::LivenessView;
@@ -28,7 +28,7 @@ pub struct NodeParameters {
     pub host: Arc<dyn Host>,
     pub client: Client,
     pub keyring: watch::Receiver<Keyring>,
-    pub consortium: watch::Receiver<Arc<Consortium>>,
+    pub consortium: SharedHistory,
     /// Also gives the node's group, name and address.
     pub replica: ReplicaConfig,
     /// How long results are kept.
@@ -54,6 +54,7 @@ impl Node {
         };
         let (name, address) = (replica.name.clone(), replica.address.clone());
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
+        let consortium = consortium.subscribe();
         ledger.enable_write_behind();
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
@@ -66,8 +67,6 @@ impl Node {
             initial_state,
             clock,
         )?;
-        let states = replica.watch_state();
-        ledger.observe_group_state(move || states.borrow().0.clone());
         let liveness = Liveness::new(consortium.borrow().get_groups());
         let context = Arc::new(NodeContext {
             group,

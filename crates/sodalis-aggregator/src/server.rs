@@ -42,7 +42,7 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
         host: participant.host.clone(),
         client: participant.create_client(),
         keyring: participant.watch_keyring(),
-        consortium: participant.watch_consortium(),
+        consortium: participant.get_history(),
         replica: config.create_replica_config(),
         retention: config.retention.get_duration(),
     };
@@ -76,7 +76,7 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
         terminated = terminate => terminated,
         Err(error) = participant.check_certificate() => Err(error),
         never = participant.transport.serve_router(listener, router, ServerLimits::default()) => match never {},
-        never = participant.follow_changes(node.get_ledger()) => match never {},
+        never = participant.follow_changes() => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
     }
 }

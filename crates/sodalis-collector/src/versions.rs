@@ -1,7 +1,7 @@
 //! Keeps a collector's configuration history current, because it lists the trusted authorities.
 //!
-//! A version comes from the gateway or from the installed file. Either way it needs the groups'
-//! signatures, and the stored copy keeps a restart from undoing it.
+//! A version comes from the gateway or from the installed file, with the ledger entry that records it.
+//! The stored copy keeps a restart from undoing it.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -23,18 +23,17 @@ pub struct VersionFollower {
 }
 
 impl VersionFollower {
-    /// Reads the installed history, and continues it with the stored one.
+    /// Reads the stored history, and adds the recorded versions of the installed one.
     pub fn open_on_host(host: Arc<dyn Host>, installed_path: PathBuf) -> anyhow::Result<Self> {
-        let consortium = watch::Sender::new(Arc::new(parse_file(&installed_path, str::parse)?));
-        let follower = Self { host, installed_path, consortium };
-        let restore = || match ignore_not_found(follower.host.get_disk().read_file(STORED_PATH))? {
-            Some(bytes) => follower.adopt_history(&String::from_utf8(bytes)?.parse()?),
-            None => Ok(()),
+        let installed: Consortium = parse_file(&installed_path, str::parse)?;
+        let restore = || match ignore_not_found(host.get_disk().read_file(STORED_PATH))? {
+            Some(bytes) => Ok(String::from_utf8(bytes)?.parse::<Consortium>()?.merge_file(&installed)?),
+            None => anyhow::Ok(installed.clone()),
         };
-        if let Err(error) = restore() {
-            tracing::warn!("ignoring the stored configuration: {error:#}");
-        }
-        Ok(follower)
+        let history = restore()
+            .inspect_err(|error| tracing::warn!("ignoring the stored configuration: {error:#}"));
+        let consortium = watch::Sender::new(Arc::new(history.unwrap_or(installed)));
+        Ok(Self { host, installed_path, consortium })
     }
 
     pub fn watch_consortium(&self) -> watch::Receiver<Arc<Consortium>> {
@@ -57,8 +56,8 @@ impl VersionFollower {
     }
 
     fn adopt_history(&self, history: &Consortium) -> anyhow::Result<()> {
-        self.consortium.borrow().check_consistency(history)?;
-        self.append_versions(history.get_versions())
+        let merged = self.consortium.borrow().merge_file(history)?;
+        self.append_versions(merged.get_versions())
     }
 
     /// Takes the new versions of the installed file, and stores every new version.

@@ -16,6 +16,8 @@ const MAX_RETAINED_CAUSE_COUNT: usize = 8640;
 pub enum AbstentionCause {
     #[error("the configuration of that epoch does not list this member")]
     NotMember,
+    #[error("the ledger ended too early to determine the configuration of that epoch")]
+    LedgerBehind,
     #[error("a group had a new operator, which this member had not approved")]
     OperatorUnapproved,
     #[error("fewer than two groups had reported their time")]

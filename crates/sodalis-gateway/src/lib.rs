@@ -38,7 +38,7 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use sodalis_host::Host;
-use sodalis_ledger::Ledger;
+use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup};
@@ -70,7 +70,7 @@ pub struct GatewayParameters {
     pub client: Client,
     pub member: Name,
     pub keyring: watch::Receiver<Keyring>,
-    pub consortium: watch::Receiver<Arc<Consortium>>,
+    pub consortium: SharedHistory,
     pub settings: SubmissionSettings,
     /// How long results and receipts are kept.
     pub retention: Duration,
@@ -123,6 +123,7 @@ impl Gateway {
         let GatewayParameters { host, client, member, keyring, consortium, settings, retention } =
             parameters;
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
+        let consortium = consortium.subscribe();
         ledger.enable_write_behind();
         let metrics = Metrics::register_metrics(registry);
         let (disk, damaged_files) = (host.get_disk(), metrics.damaged_files.clone());

@@ -64,7 +64,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         client: participant.create_client(),
         member: config.member.clone(),
         keyring: participant.watch_keyring(),
-        consortium: participant.watch_consortium(),
+        consortium: participant.get_history(),
         settings: config.get_submission_settings(),
         retention: config.retention.get_duration(),
     };
@@ -124,7 +124,7 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = check_new_versions(&config, participant.watch_consortium()) => match never {},
         never = approvals.follow_files(participant.host.clone(), |it| gateway.set_approvals(it)) => match never {},
         never = serve_collectors => match never {},
-        never = participant.follow_changes(gateway.get_ledger()) => match never {},
+        never = participant.follow_changes() => match never {},
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
         never = gateway.renew_heap_reserve() => match never {},
         never = gateway.monitor_health(&intake) => match never {},

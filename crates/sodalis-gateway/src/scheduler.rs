@@ -112,6 +112,8 @@ impl Gateway {
 
     /// A group may hold the submission of an epoch that `is_submitted`, so it gets no second one.
     fn find_abstention_cause(&self, epoch: Epoch, is_submitted: bool) -> Option<AbstentionCause> {
+        // The history gets an entry's version before the head moves, so the head is read first.
+        let next_epoch = self.ledger.get_head().next_epoch;
         let consortium = self.get_consortium();
         let is_member = consortium.get_configuration(epoch).members.contains_key(&self.member)
             && epoch >= consortium.get_genesis().next_epoch;
@@ -122,6 +124,7 @@ impl Gateway {
             (first..=last).contains(&epoch)
         });
         let causes = [
+            (AbstentionCause::LedgerBehind, epoch >= consortium.get_window_end(next_epoch)),
             (AbstentionCause::NotMember, !is_member),
             (AbstentionCause::OperatorUnapproved, self.has_unapproved_operator(epoch)),
             (AbstentionCause::ClosedBeforeStart, epoch < self.get_start_epoch()),

@@ -10,7 +10,7 @@ use redb::{
 use sodalis_host::Disk;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
-use sodalis_protocol::{Digest, Epoch};
+use sodalis_protocol::{Consortium, Digest, Epoch};
 
 use crate::LedgerError;
 
@@ -24,6 +24,9 @@ const IDENTITY: TableDefinition<u32, [u8; 32]> = TableDefinition::new("identity"
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// The body hash of each published entry, so that a start does not decode every entry.
 const BODY_HASHES: TableDefinition<u64, [u8; 32]> = TableDefinition::new("body_hashes");
+/// The text of the configuration history by its newest version, once that is a recorded one. It is
+/// written with the entries, so a ledger never opens without a version that precedes its head.
+const HISTORY: TableDefinition<u32, &str> = TableDefinition::new("history");
 
 pub(crate) struct EntryStore {
     database: Database,
@@ -33,6 +36,7 @@ pub(crate) struct EntryStore {
 pub(crate) struct StoreSummary {
     pub last_entry: Option<Entry>,
     pub body_hashes: BTreeMap<Epoch, Digest>,
+    pub history: Option<Consortium>,
 }
 
 impl EntryStore {
@@ -68,7 +72,8 @@ impl EntryStore {
         }
         let last_entry = store.read_last_record()?.as_deref().map(decode_value).transpose()?;
         let body_hashes = store.read_body_hashes()?;
-        Ok((store, StoreSummary { last_entry, body_hashes }))
+        let history = store.read_history()?.map(|text| text.parse()).transpose()?;
+        Ok((store, StoreSummary { last_entry, body_hashes, history }))
     }
 
     /// Creates the tables of a new database, and returns the stored format and fingerprint.
@@ -94,6 +99,13 @@ impl EntryStore {
     fn read_last_record(&self) -> Result<Option<Vec<u8>>, redb::Error> {
         let entries = self.database.begin_read()?.open_table(ENTRIES)?;
         Ok(entries.last()?.map(|(_, record)| record.value().to_vec()))
+    }
+
+    fn read_history(&self) -> Result<Option<String>, redb::Error> {
+        match self.database.begin_read()?.open_table(HISTORY) {
+            Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
+            table => Ok(table?.last()?.map(|(_, text)| text.value().to_owned())),
+        }
     }
 
     fn read_body_hashes(&self) -> Result<BTreeMap<Epoch, Digest>, redb::Error> {
@@ -147,9 +159,16 @@ impl EntryStore {
         Ok(gaps)
     }
 
-    /// Stores `entries` in one durable transaction.
-    pub fn write_entries(&self, entries: &[Entry]) -> Result<(), redb::Error> {
+    /// Stores `entries`, and the `history` that they were verified with, in one durable transaction.
+    pub fn write_entries(&self, entries: &[Entry], history: &Consortium) -> Result<(), redb::Error> {
         self.commit_changes(|transaction| {
+            if history.has_recorded_version() {
+                let (mut table, version) = (transaction.open_table(HISTORY)?, history.get_latest().version);
+                if table.get(version)?.is_none() {
+                    table.pop_last()?;
+                    table.insert(version, history.encode_file().as_str())?;
+                }
+            }
             let mut table = transaction.open_table(ENTRIES)?;
             let mut body_hashes = transaction.open_table(BODY_HASHES)?;
             for entry in entries {

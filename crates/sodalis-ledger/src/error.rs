@@ -1,5 +1,6 @@
 //! The errors of a ledger.
 
+use sodalis_protocol::config::ConfigurationError;
 use sodalis_protocol::ledger::EntryError;
 use sodalis_protocol::rpc::DecodeError;
 use sodalis_protocol::{Digest, Epoch};
@@ -11,6 +12,8 @@ pub enum LedgerError {
     Gap { expected: Epoch, received: Epoch },
     #[error(transparent)]
     Invalid(#[from] EntryError),
+    #[error(transparent)]
+    History(#[from] ConfigurationError),
     #[error("the stored ledger has format {0}, which this release cannot read")]
     UnsupportedFormat(u32),
     #[error(

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_host::Host;
-use sodalis_protocol::epoch::GroupState;
-use sodalis_protocol::ledger::{ChainHead, Entry, EntryError};
-use sodalis_protocol::{Consortium, Epoch, GroupSet, Party, TrustedHistories};
+use sodalis_protocol::ledger::{ChainHead, Entry};
+use sodalis_protocol::{Epoch, GroupSet, Party};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -21,7 +20,7 @@ use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
 use crate::restore::RestoreState;
 use crate::size_limit::RetentionPolicy;
-use crate::versions::ForkState;
+use crate::versions::{SharedHistory, extend_history};
 use crate::{BodyId, LedgerError};
 
 /// The encoded size at which [`Ledger::read_entries`] ends a batch.
@@ -38,18 +37,13 @@ const MAX_UNSAVED_ENTRY_COUNT: usize = 25_920;
 pub struct Ledger {
     pub(crate) host: Arc<dyn Host>,
     pub(crate) storage: Arc<Storage>,
-    pub(crate) fork: Arc<Mutex<ForkState>>,
     pub(crate) restore: Arc<RestoreState>,
-    group_state: Arc<OnceLock<GroupStateReader>>,
-    pub(crate) histories: Arc<OnceLock<watch::Receiver<Arc<TrustedHistories>>>>,
 }
-
-type GroupStateReader = Box<dyn Fn() -> GroupState + Send + Sync>;
 
 /// The blocking half of a [`Ledger`]. Each change is one job, so cancellation cannot split it.
 pub(crate) struct Storage {
     host: Arc<dyn Host>,
-    pub consortium: watch::Receiver<Arc<Consortium>>,
+    pub consortium: SharedHistory,
     /// `None` after an error, from which the database recovers only by being opened again.
     entries: Mutex<Option<EntryStore>>,
     head: watch::Sender<ChainHead>,
@@ -87,50 +81,15 @@ pub(crate) enum GapPolicy {
 
 impl Ledger {
     /// Opens `ledger/` on the host's disk. A corrupt database is set aside, and the ledger is
-    /// empty until [`Self::follow_peers`] refills it.
+    /// empty until [`Self::follow_peers`] refills it. It appends every recorded version to `consortium`.
     pub async fn open_on_host(
         host: Arc<dyn Host>,
-        consortium: watch::Receiver<Arc<Consortium>>,
+        consortium: SharedHistory,
     ) -> Result<Self, LedgerError> {
         let storage_host = host.clone();
         let storage =
             host.run_blocking(move || Storage::open_on_host(storage_host, consortium)).await?;
-        let (fork, restore, group_state, histories) = Default::default();
-        Ok(Self { host, storage: Arc::new(storage), fork, restore, group_state, histories })
-    }
-
-    /// Shows a node's configuration history the entries that its group is about to sign or store.
-    pub fn observe_group_state(&self, get_state: impl Fn() -> GroupState + Send + Sync + 'static) {
-        self.group_state.get_or_init(|| Box::new(get_state));
-    }
-
-    pub(crate) fn find_group_state(&self) -> Option<GroupState> {
-        self.group_state.get().map(|get_state| get_state())
-    }
-
-    /// Returns the installed history, if it has versions that this process has not accepted, and that
-    /// change no epoch of this ledger. Other processes may be using them.
-    pub fn find_unaccepted_history(&self) -> Option<Arc<Consortium>> {
-        let histories = self.histories.get()?.borrow().clone();
-        let installed = histories.find_extension()?;
-        let epoch = installed.find_first_changed_epoch(histories.accepted.get_latest().version)?;
-        (epoch >= self.get_head().next_epoch).then(|| installed.clone())
-    }
-
-    /// Returns whether other processes may expect another signing key of a group after this ledger's
-    /// end, because they use [the installed history](Self::find_unaccepted_history).
-    pub(crate) fn may_lack_group_key(&self) -> bool {
-        let Some(installed) = self.find_unaccepted_history() else { return false };
-        let (accepted, epoch) =
-            (self.storage.consortium.borrow().clone(), self.get_head().next_epoch);
-        let first_version = accepted
-            .get_configuration(epoch)
-            .version
-            .min(installed.get_configuration(epoch).version);
-        installed.get_versions()[first_version as usize - 1..].windows(2).any(|pair| {
-            let [old, new] = [&pair[0], &pair[1]].map(|it| &it.configuration.groups);
-            old.iter_by_group().any(|(group, old)| old.signing_key != new[group].signing_key)
-        })
+        Ok(Self { host, storage: Arc::new(storage), restore: Arc::default() })
     }
 
     /// Makes [`Self::follow_peers`] serve each verified result before it writes it, and from memory
@@ -333,7 +292,7 @@ impl Ledger {
 impl Storage {
     fn open_on_host(
         host: Arc<dyn Host>,
-        consortium: watch::Receiver<Arc<Consortium>>,
+        consortium: SharedHistory,
     ) -> Result<Self, LedgerError> {
         let bodies = BodyStore::open_on_disk(host.get_disk())?;
         let (entries, head) = (Mutex::default(), watch::Sender::default());
@@ -380,6 +339,9 @@ impl Storage {
     fn open_store(&self) -> Result<EntryStore, LedgerError> {
         let genesis = self.consortium.borrow().get_genesis();
         let (store, summary) = EntryStore::open_on_disk(&*self.host.get_disk(), genesis.hash)?;
+        if let Some(stored) = &summary.history {
+            extend_history(&self.consortium, |known| known.merge_file(stored))?;
+        }
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
         let saved_epoch = summary.last_entry.as_ref().map_or(genesis, Entry::get_head).next_epoch;
         let mut unsaved_entries = self.unsaved_entries.lock();
@@ -560,7 +522,8 @@ impl Storage {
     }
 
     fn write_entries(&self, store: &EntryStore, entries: &[Entry]) -> Result<(), LedgerError> {
-        store.write_entries(entries)?;
+        let history = self.consortium.borrow().clone();
+        store.write_entries(entries, &history)?;
         if let Some(last_entry) = entries.last() {
             *self.next_saved_epoch.lock() = last_entry.epoch + 1;
         }
@@ -590,12 +553,13 @@ impl Storage {
     }
 
     /// Reduces `entries` to those that continue the chain, and returns why the next one does not.
+    /// The history gets their versions before the head moves.
     fn retain_valid_entries(
         &self,
         entries: &mut Vec<Entry>,
         gap_policy: GapPolicy,
     ) -> Result<(), LedgerError> {
-        let (consortium, mut head) = (self.consortium.borrow().clone(), *self.head.borrow());
+        let mut head = *self.head.borrow();
         entries.retain(|entry| entry.epoch >= head.next_epoch);
         if let Some(first) = entries.first()
             && first.epoch > head.next_epoch
@@ -605,6 +569,7 @@ impl Storage {
         }
         let mut valid_count = 0;
         let verification = entries.iter().try_for_each(|entry| {
+            let consortium = self.consortium.borrow().clone();
             let (expected, received) = (head.next_epoch, entry.epoch);
             if received > expected {
                 return Err(LedgerError::Gap { expected, received });
@@ -616,6 +581,12 @@ impl Storage {
                 self.report_contradiction(entry, head);
             }
             head.advance_to_entry(entry, &consortium)?;
+            if entry.proposal.is_some() {
+                extend_history(&self.consortium, |known| {
+                    let mut extended = known.clone();
+                    extended.apply_entry(entry).map(|()| extended)
+                })?;
+            }
             valid_count += 1;
             Ok(())
         });
@@ -652,7 +623,7 @@ impl Storage {
             return Ok(None);
         }
         self.use_store(|store| {
-            store.write_entries(&entries)?;
+            store.write_entries(&entries, &consortium)?;
             let body_ids = entries.iter().filter_map(BodyId::from_entry);
             self.bodies.index.send_modify(|index| index.add_references(body_ids));
             Ok(Some(head.next_epoch))
@@ -681,38 +652,6 @@ impl Storage {
             }
         }
         Ok(())
-    }
-
-    /// Calls `adopt` if the entries from `first_epoch` on are valid under `consortium`. No entry is
-    /// appended in between.
-    pub fn adopt_history<T>(
-        &self,
-        consortium: &Consortium,
-        mut first_epoch: Epoch,
-        adopt: impl FnOnce() -> T,
-    ) -> Result<Result<T, EntryError>, LedgerError> {
-        let verify = |entry: &Entry| entry.verify_signatures(consortium);
-        let adopt_if_unsaved_are_valid = || {
-            let unsaved_entries = self.unsaved_entries.lock();
-            Ok(unsaved_entries.iter().try_for_each(verify).map(|()| adopt()))
-        };
-        // After a failed write, the database does not open until the disk has space.
-        let slot = self.entries.lock();
-        if self.is_write_behind() && *self.next_saved_epoch.lock() <= first_epoch {
-            return adopt_if_unsaved_are_valid();
-        }
-        drop(slot);
-        self.use_store(|store| {
-            while let entries = store.read_entries(first_epoch, usize::MAX, MAX_BATCH_BYTES)?
-                && let Some(last) = entries.last()
-            {
-                if let Err(error) = entries.iter().try_for_each(verify) {
-                    return Ok(Err(error));
-                }
-                first_epoch = last.epoch + 1;
-            }
-            adopt_if_unsaved_are_valid()
-        })
     }
 
     fn get_first_retained_epoch(&self) -> Epoch {

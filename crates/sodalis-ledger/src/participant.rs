@@ -15,7 +15,7 @@ use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
 
 use crate::versions::VersionStore;
-use crate::{Ledger, read_keyring};
+use crate::{SharedHistory, read_keyring};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the other groups have to serve the version with a node's own authority.
@@ -47,7 +47,7 @@ impl Participant {
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
         let host = SystemHost::open_directory(data_directory)?;
         let _directory_lock = sodalis_host::lock_directory(data_directory)?;
-        let versions = VersionStore::open_on_host(host.clone(), party.clone(), installed)
+        let versions = VersionStore::open_on_host(host.clone(), installed)
             .with_context(|| {
                 format!(
                     "cannot use {} with {}",
@@ -57,7 +57,7 @@ impl Participant {
             })?;
         let transport = TlsTransport::open_with_keys(
             key_directory,
-            versions.watch_trusted_histories(),
+            versions.watch_consortium(),
             pacing_mbit_per_second,
         );
         let transport = match transport {
@@ -67,7 +67,7 @@ impl Participant {
             {
                 tracing::warn!("{error:#}; asking the other groups for newer versions");
                 let credentials = Credentials::load_directory(key_directory)?;
-                let trust = TrustStore::follow_consortium(versions.watch_trusted_histories());
+                let trust = TrustStore::follow_consortium(versions.watch_consortium());
                 TlsTransport::with_assumed_party(&credentials, party.clone(), trust)?
             }
             opened => opened?,
@@ -113,6 +113,10 @@ impl Participant {
         Client::new(self.transport.clone())
     }
 
+    pub fn get_history(&self) -> SharedHistory {
+        self.versions.get_history()
+    }
+
     pub fn watch_consortium(&self) -> watch::Receiver<Arc<Consortium>> {
         self.versions.watch_consortium()
     }
@@ -132,11 +136,11 @@ impl Participant {
     }
 
     /// Takes up new signing keys and certificates, and new configuration versions from the file and the groups.
-    pub async fn follow_changes(&self, ledger: &Ledger) -> Infallible {
+    pub async fn follow_changes(&self) -> Infallible {
         let client = self.create_client();
         tokio::select! {
-            never = self.versions.follow_groups(&client, ledger) => never,
-            never = self.reload_files(ledger) => never,
+            never = self.versions.follow_groups(&client) => never,
+            never = self.reload_files() => never,
             never = self.reload_certificate() => never,
         }
     }
@@ -180,7 +184,7 @@ impl Participant {
         Ok(())
     }
 
-    async fn reload_files(&self, ledger: &Ledger) -> Infallible {
+    async fn reload_files(&self) -> Infallible {
         let mut loaded_times = None;
         loop {
             let paths = [&self.key_directory, &self.consortium_path];
@@ -191,7 +195,7 @@ impl Participant {
                     Ok((keyring, installed)) => {
                         loaded_times = Some(times);
                         self.keyring.send_replace(keyring);
-                        self.versions.offer_installed(&installed, ledger).await;
+                        self.versions.merge_installed_file(&installed);
                     }
                     Err(error) => {
                         tracing::warn!("keeping the loaded keys and configuration: {error:#}");

@@ -3,7 +3,6 @@
 //! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
 //! more than every node uploads the difference.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
@@ -14,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::quorum::Quorums;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
 use tokio::sync::{Notify, watch};
@@ -24,7 +22,6 @@ use crate::body_fetcher::has_backlog;
 use crate::follower::Follower;
 use crate::service::MAX_ENTRY_COUNT;
 use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
-use crate::versions::LostVersions;
 use crate::{BodyId, Ledger, Omissions};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
@@ -37,14 +34,13 @@ pub const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
 
-/// What the tasks of one process share while groups lack results or versions.
+/// What the tasks of one process share while groups lack results.
 #[derive(Default)]
 pub(crate) struct RestoreState {
     /// Whether each group claims to have reached our head, and no poll of it has failed since.
     level_groups: watch::Sender<PerGroup<bool>>,
     /// See [`Ledger::wait_for_lost_results`].
     loss_detection: Notify,
-    pub lost_versions: LostVersions,
 }
 
 fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
@@ -83,10 +79,6 @@ impl Rpc for GetOmissions {
 }
 
 impl Ledger {
-    pub(crate) fn is_group_level(&self, group: GroupId) -> bool {
-        self.restore.level_groups.borrow()[group]
-    }
-
     pub(crate) fn set_group_level(&self, group: GroupId, is_level: bool) {
         (self.restore.level_groups)
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
@@ -130,7 +122,7 @@ impl Ledger {
     /// Waits until this ledger has the entries of every one of `peers` that answers.
     pub async fn wait_until_level(&self, client: &Client, peers: &[Peer]) {
         let next_epoch = self.get_head().next_epoch;
-        let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
+        let survey = Survey::query_peers(self, client, peers, ResultPart::Entry, next_epoch).await;
         let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
         self.wait_for_offered_entries(end_epoch).await;
     }
@@ -146,35 +138,19 @@ impl Ledger {
 
     /// Waits until this ledger has every entry that a node or a running gateway has.
     pub async fn wait_until_current(&self, client: &Client, list_peers: impl Fn() -> Vec<Peer>) {
-        let genesis = self.storage.consortium.borrow().get_genesis();
-        let groups = self.get_groups();
-        let max_silent_count = groups.len() - Quorums::new(groups).certificate;
         let (mut previous_head, mut progress_time) = (None, Instant::now());
         loop {
             let (head, peers) = (self.get_head(), list_peers());
             let survey =
-                Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
-            let has_answered =
-                |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
-            let silent_groups = BTreeSet::from_iter(
-                peers.iter().filter(|it| !has_answered(it)).map(|it| &it.party),
-            );
-            // A group that has taken a version during the outage would refuse entries under the old keys.
-            let may_lack_key = self.may_lack_group_key() || survey.may_lack_group_key();
-            if may_lack_key && head != genesis && silent_groups.len() > max_silent_count {
-                tracing::warn!(
-                    "this group has lost its log or missed a version, and waits for three groups' ledgers"
-                );
-                previous_head = None;
-            } else if previous_head.replace(head) != Some(head) || self.get_head() != head {
+                Survey::query_peers(self, client, &peers, ResultPart::Entry, head.next_epoch).await;
+            if previous_head.replace(head) != Some(head) || self.get_head() != head {
                 progress_time = Instant::now();
             } else if survey.list_offers().is_empty()
                 || progress_time.elapsed() > UNDELIVERED_OFFER_TIMEOUT
             {
                 return;
             }
-            sleep(if previous_head.is_some() { UPLOAD_WAIT_DURATION } else { SEARCH_INTERVAL })
-                .await;
+            sleep(UPLOAD_WAIT_DURATION).await;
         }
     }
 }
@@ -325,7 +301,7 @@ mod tests {
     async fn open_ledger(fixture: &TestConsortium) -> (Ledger, TempDir) {
         let directory = tempfile::tempdir().unwrap();
         let host = SystemHost::open_directory(directory.path()).unwrap();
-        let consortium = watch::channel(fixture.consortium.clone()).1;
+        let consortium = watch::Sender::new(fixture.consortium.clone());
         (Ledger::open_on_host(host, consortium).await.unwrap(), directory)
     }
 

@@ -94,8 +94,8 @@ pub(crate) struct Inventory {
     pub first_body_epoch: Option<Epoch>,
     /// The server's first epoch after its last entry.
     pub next_epoch: Epoch,
-    /// See [`Ledger::may_lack_group_key`]. An operator may install a version on one node only.
-    pub may_lack_group_key: bool,
+    /// No entry before `next_epoch` records a later configuration version.
+    pub version: u32,
 }
 
 impl Rpc for GetInventory {
@@ -201,8 +201,8 @@ async fn serve_inventory(
     let first_entry_epoch =
         entries.map_err(CallError::from_unavailability)?.first().map(|entry| entry.epoch);
     let first_body_epoch = ledger.storage.bodies.index.borrow().find_available(first_epoch);
-    let may_lack_group_key = ledger.may_lack_group_key();
-    Ok(Inventory { first_entry_epoch, first_body_epoch, next_epoch, may_lack_group_key })
+    let version = ledger.storage.consortium.borrow().get_latest().version;
+    Ok(Inventory { first_entry_epoch, first_body_epoch, next_epoch, version })
 }
 
 async fn serve_body(ledger: Ledger, GetBody(id): GetBody) -> Reply<()> {

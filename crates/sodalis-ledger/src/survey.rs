@@ -8,6 +8,8 @@ use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::{Epoch, GroupSet, Party};
 
+use crate::Ledger;
+use crate::versions::fetch_recorded_versions;
 use crate::follower::Follower;
 use crate::service::{GetInventory, Inventory};
 
@@ -38,18 +40,19 @@ struct Answer {
     offered_epoch: Option<Epoch>,
     /// The end of the peer's ledger.
     next_epoch: Epoch,
-    may_lack_group_key: bool,
 }
 
 impl Follower {
     pub(crate) async fn survey_peers(&self, part: ResultPart, first_epoch: Epoch) -> Survey {
         let peers = self.peers.borrow().clone();
-        Survey::query_peers(&self.client, &peers, part, first_epoch).await
+        Survey::query_peers(&self.ledger, &self.client, &peers, part, first_epoch).await
     }
 }
 
 impl Survey {
+    /// An answer counts only once `ledger` has the peer's versions, which skipped entries may record.
     pub async fn query_peers(
+        ledger: &Ledger,
         client: &Client,
         peers: &[Peer],
         part: ResultPart,
@@ -57,14 +60,15 @@ impl Survey {
     ) -> Self {
         let query = async |peer: Peer| {
             let request = GetInventory { first_epoch };
-            let Inventory { first_entry_epoch, first_body_epoch, next_epoch, may_lack_group_key } =
+            let Inventory { first_entry_epoch, first_body_epoch, next_epoch, version } =
                 client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+            fetch_recorded_versions(client, &peer, &ledger.storage.consortium, version).await?;
             let offered_epoch = match part {
                 ResultPart::Entry => first_entry_epoch,
                 ResultPart::Body => first_body_epoch,
             };
             let offered_epoch = offered_epoch.map(|epoch| epoch.max(first_epoch));
-            Some(Answer { peer, offered_epoch, next_epoch, may_lack_group_key })
+            Some(Answer { peer, offered_epoch, next_epoch })
         };
         let answers = join_all(peers.iter().cloned().map(query)).await;
         let has_silent_peer = answers.iter().any(Option::is_none);
@@ -75,11 +79,6 @@ impl Survey {
     /// Returns each peer that has answered, with the end of its ledger.
     pub fn list_ledger_ends(&self) -> impl Iterator<Item = (Epoch, &Peer)> {
         self.answers.iter().map(|answer| (answer.next_epoch, &answer.peer))
-    }
-
-    /// Returns whether [`crate::Ledger::may_lack_group_key`] holds at any peer that has answered.
-    pub fn may_lack_group_key(&self) -> bool {
-        self.answers.iter().any(|answer| answer.may_lack_group_key)
     }
 
     /// Returns each peer that has anything, with the first epoch that it has, earliest first.

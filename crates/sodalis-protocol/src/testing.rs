@@ -15,7 +15,7 @@ use crate::config::{
 use crate::epoch::{GroupState, Record, Roster, RosterNode};
 use crate::ledger::{
     AbortReason, ChainHead, Contribution, Decision, Entry, EntryApproval, Manifest, Outcome, Vote,
-    compute_entry_hash,
+    UnsignedEntry,
 };
 use crate::{
     Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Name, Party, PerGroup, Signed,
@@ -155,24 +155,38 @@ impl TestConsortium {
 
     /// Returns a valid entry that follows `head`.
     pub fn create_entry(&self, head: ChainHead, outcome: Outcome) -> Entry {
-        let ChainHead { next_epoch: epoch, hash: previous_hash } = head;
-        let hash = compute_entry_hash(epoch, previous_hash, &outcome);
+        self.sign_entry(UnsignedEntry::new(head.next_epoch, head.hash, outcome, None))
+    }
+
+    /// Returns this consortium with `configuration` as a recorded version that has its `first_epoch`. The
+    /// entry belongs to no ledger.
+    pub fn record_version(&self, configuration: Configuration) -> Self {
+        let epoch = Epoch(configuration.first_epoch.0 - configuration.timing.get_window_length());
+        let proposal = Some(Arc::new(Self::sign_proposal(configuration)));
+        let unsigned = UnsignedEntry::new(epoch, Digest::default(), Outcome::Failed, proposal);
+        let mut consortium = Consortium::clone(&self.consortium);
+        consortium.apply_entry(&self.sign_entry(unsigned)).expect("the version is valid");
+        Self { consortium: Arc::new(consortium) }
+    }
+
+    pub fn sign_entry(&self, unsigned: UnsignedEntry) -> Entry {
+        let UnsignedEntry { epoch, hash, .. } = unsigned;
         let mut signatures = BTreeMap::new();
         let mut votes = Vec::new();
         let configuration = self.consortium.get_configuration(epoch);
-        let signature_count = outcome.get_signature_count(configuration.get_quorums());
+        let signature_count = unsigned.get_signature_count(configuration.get_quorums());
         for group in configuration.get_groups().into_iter().take(signature_count) {
             let keyring = Self::get_keyring(&Party::Group(group));
             let approval = EntryApproval { epoch, group, entry_hash: hash };
             let signed =
                 keyring.sign_statement(approval, &self.consortium).expect("the key is configured");
             signatures.insert(group, signed.signature);
-            if outcome == Outcome::Failed && votes.is_empty() {
+            if unsigned.outcome == Outcome::Failed && votes.is_empty() {
                 let vote = Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
                 votes.extend(keyring.sign_statement(vote, &self.consortium));
             }
         }
-        Entry { epoch, previous_hash, outcome, hash, signatures, votes }
+        unsigned.into_entry(signatures, votes)
     }
 }
 

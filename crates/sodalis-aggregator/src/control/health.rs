@@ -44,7 +44,7 @@ impl NodeContext {
     /// nodes of two other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
         if let Some(contradiction) =
-            self.ledger.get_contradiction().or(self.ledger.get_configuration_fork())
+            self.ledger.get_contradiction()
         {
             return Err(CallError::Unavailable(contradiction));
         }

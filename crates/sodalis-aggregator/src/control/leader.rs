@@ -148,9 +148,7 @@ async fn propose_records(
             true => std::mem::take(&mut *conflicts.lock()),
             false => Vec::new(),
         };
-        // A version that the consortium has refused must not reach the roster, which never drops one.
         if let Some((unix_millis, limited_millis)) = times
-            && context.check_past_versions().is_ok()
         {
             let status = context.replica.get_status();
             // The first roster precedes any contact with another group.
@@ -166,7 +164,7 @@ async fn propose_records(
             let committed = state.get_roster(context.group);
             let renewed_roster = (conflicts.into_iter())
                 .filter(|&(sent, _)| sent == committed.generation)
-                .filter_map(|(_, known)| committed.renew_after_conflict(known))
+                .filter_map(|(_, known)| committed.renew_after_conflict(known, &consortium))
                 .max_by_key(|roster| roster.generation);
             if renewed_roster.is_some() {
                 next_renewal_time = now + MIN_ROSTER_RENEWAL_INTERVAL;

@@ -123,7 +123,10 @@ async fn adopt_next_entries(context: &NodeContext, next_epoch: Epoch) -> anyhow:
     let entries = context.ledger.read_entries(first_epoch, MAX_ADOPTED_ENTRY_COUNT as usize);
     let mut entries = entries.await?.into_iter();
     let first = entries.next().context("the ledger has no entry at its head")?;
-    let records = [Record::Resume(first)].into_iter().chain(entries.map(Record::Adopt));
+    // Only the history tells which versions the entries of a gap have recorded.
+    let version = (first.epoch > next_epoch).then(|| context.get_consortium().get_latest().version);
+    let records = version.map(Record::RequireVersion).into_iter().chain([Record::Resume(first)]);
+    let records = records.chain(entries.map(Record::Adopt));
     let state = context.replica.propose_records(records.collect()).await?;
     ensure!(state.get_head().next_epoch > next_epoch, "they belong to another chain");
     Ok(())

@@ -73,7 +73,7 @@ impl Ingest {
         let vote_deadline_ms = consortium.get_configuration(epoch).timing.vote_deadline_ms;
         let millis_since_close = now_millis.saturating_sub(consortium.get_close_millis(epoch));
         let cause = if epoch > consortium.get_epoch_at(now_millis) + 1
-            || epoch >= state.get_window().end
+            || epoch >= state.get_window(&consortium).end
             || state.is_far_past_seals(self.context.group, epoch, &consortium)
         {
             "is not open yet"

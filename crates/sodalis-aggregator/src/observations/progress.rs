@@ -38,7 +38,7 @@ impl EvaluationProgress {
 
     pub fn record_report(&self, epoch: Epoch, shard: usize, state: &GroupState) {
         let mut shards = self.reported_shards.lock();
-        shards.retain(|(epoch, _)| state.get_window().contains(epoch));
+        shards.retain(|(epoch, _)| *epoch >= state.get_head().next_epoch);
         shards.insert((epoch, shard));
     }
 

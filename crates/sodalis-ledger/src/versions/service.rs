@@ -1,82 +1,128 @@
-//! Serves the configuration history, and tracks which version each member has.
+//! Serves the configuration history, and fetches it from the groups.
 
-use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sodalis_net::Router;
+use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
+use sodalis_net::{Client, Peer, Router};
 use sodalis_protocol::config::SignedConfiguration;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Consortium, Digest, Epoch, Name, Party};
+use sodalis_protocol::{Consortium, Digest, GroupId, GroupSet, Party, PerGroup};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-pub(super) const POLL_DURATION: Duration = Duration::from_secs(20);
+use super::{RETRY_INTERVAL, SharedHistory, extend_history};
 
-/// Returns [`Consortium::get_next_versions`], after waiting up to [`POLL_DURATION`] for one. If the
-/// node's own version `known_version` has another hash, returns the versions from it on, as proof.
+const POLL_DURATION: Duration = Duration::from_secs(20);
+const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(3));
+
+/// Returns [`Consortium::get_next_versions`], after waiting up to [`POLL_DURATION`] for one.
 #[derive(Serialize, Deserialize)]
-pub(super) struct GetNextVersions {
-    pub known_version: u32,
-    pub known_hash: Option<Digest>,
+struct GetNextVersions {
+    known_version: u32,
 }
 
 impl Rpc for GetNextVersions {
-    const METHOD: &'static str = "consortium.get_next_versions.v1";
+    const METHOD: &'static str = "consortium.get_next_versions.v2";
     const ACCESS: Access = Access::Consortium;
     const LANE: Lane = Lane::LongPoll;
     type Response = Vec<SignedConfiguration>;
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct GetVersionReport;
-
-impl Rpc for GetVersionReport {
-    const METHOD: &'static str = "consortium.get_version_report.v1";
-    const ACCESS: Access = Access::Consortium;
-    const LANE: Lane = Lane::LongPoll;
-    type Response = VersionReport;
-}
-
-/// What one node knows about the spread of configuration versions.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct VersionReport {
-    /// The node's effective versions, with their first epochs.
-    pub versions: BTreeMap<u32, Epoch>,
-    /// Why the node refused a version, unless it has accepted one since.
-    pub refusal: Option<String>,
-    /// The newest version of each member that has polled the node since the node's start.
-    pub member_versions: BTreeMap<Name, u32>,
-}
-
-pub(super) fn add_routes(
-    router: &mut Router,
-    consortium: watch::Receiver<Arc<Consortium>>,
-    report: Arc<Mutex<VersionReport>>,
-) {
-    let state = (consortium, report);
-    router.add_route(&state, async |(mut consortium, report), caller, request| {
-        let GetNextVersions { known_version, known_hash } = request;
-        if let Party::Member(member) = caller.party {
-            report.lock().member_versions.insert(member, known_version);
-        }
-        let is_forked = |known: &Consortium| {
-            known.find_hash(known_version).is_some_and(|hash| Some(hash) != known_hash)
-        };
-        let known = consortium
-            .wait_for(|known| known.get_latest().version > known_version || is_forked(known));
+pub(super) fn add_route(router: &mut Router, history: watch::Receiver<Arc<Consortium>>) {
+    router.add_route(&history, async |mut history, _, GetNextVersions { known_version }| {
+        let known = history.wait_for(|known| known.get_latest().version > known_version);
         let Ok(Ok(known)) = timeout(POLL_DURATION, known).await else { return Ok(Vec::new()) };
-        if is_forked(&known) {
-            return Ok(known.get_next_versions(known_version - 1).to_vec());
-        }
         Ok(known.get_next_versions(known_version).to_vec())
     });
-    router.add_route(&state, async |(consortium, report), _, GetVersionReport| {
-        let versions = (consortium.borrow().list_effective_versions())
-            .map(|configuration| (configuration.version, configuration.first_epoch))
-            .collect();
-        Ok(VersionReport { versions, ..report.lock().clone() })
-    });
+}
+
+fn get_known_version(history: &SharedHistory) -> u32 {
+    history.borrow().get_latest().version
+}
+
+/// The hash of the last version that each group has served.
+#[derive(Default)]
+pub(super) struct VersionOffers(PerGroup<Option<Digest>>);
+
+impl VersionOffers {
+    /// Appends the valid `versions` that `group` has served. Unrecorded ones need a second group, because
+    /// one group may keep such a version that the others have refused.
+    pub fn add_offer(&mut self, group: GroupId, versions: &[SignedConfiguration], history: &SharedHistory) {
+        let hash = versions.last().map(|last| last.configuration.compute_hash());
+        self.0[group] = hash;
+        let is_trusted = versions.iter().all(|version| version.record.is_some())
+            || self.0.iter_by_group().any(|(other, served)| other != group && *served == hash);
+        if hash.is_some()
+            && is_trusted
+            && let Err(error) = extend_history(history, |known| known.create_extension(versions))
+        {
+            tracing::debug!(%group, error = error.to_string(), "ignoring a served version");
+        }
+    }
+}
+
+/// Waits for new versions at each group's endpoints, one endpoint at a time.
+pub async fn poll_versions(
+    client: &Client,
+    history: &SharedHistory,
+    get_unix_millis: impl Fn() -> u64,
+) -> Infallible {
+    let offers = Mutex::new(VersionOffers::default());
+    let poll = |group| Box::pin(poll_group(client, group, history, &offers, &get_unix_millis));
+    select_all(GroupSet::FOUR.into_iter().map(poll)).await.0
+}
+
+async fn poll_group(
+    client: &Client,
+    group: GroupId,
+    history: &SharedHistory,
+    offers: &Mutex<VersionOffers>,
+    get_unix_millis: &impl Fn() -> u64,
+) -> Infallible {
+    let (mut changes, mut endpoint_index) = (history.subscribe(), get_unix_millis() as usize);
+    loop {
+        let known = changes.borrow_and_update().clone();
+        let endpoints = known.list_endpoints(group, known.get_epoch_at(get_unix_millis()));
+        let Some(index) = endpoint_index.checked_rem(endpoints.len()) else {
+            // `history` is a sender, so the channel stays open.
+            let _ = changes.changed().await;
+            continue;
+        };
+        let peer = Peer { party: Party::Group(group), address: endpoints[index].clone() };
+        let request = GetNextVersions { known_version: known.get_latest().version };
+        let response = tokio::select! {
+            biased;
+            _ = changes.changed() => continue,
+            response = client.call_rpc(&peer, &request, POLL_TIMEOUT) => response,
+        };
+        offers.lock().add_offer(group, &response.unwrap_or_default(), history);
+        if get_known_version(history) == request.known_version {
+            endpoint_index = endpoint_index.wrapping_add(1);
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns `Some` once `history` has `version`, which `peer` has reported.
+pub(crate) async fn fetch_recorded_versions(
+    client: &Client,
+    peer: &Peer,
+    history: &SharedHistory,
+    version: u32,
+) -> Option<()> {
+    let Party::Group(group) = peer.party else { return None };
+    while let known_version = get_known_version(history)
+        && known_version < version
+    {
+        let request = GetNextVersions { known_version };
+        let versions = client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+        VersionOffers::default().add_offer(group, &versions, history);
+        (get_known_version(history) > known_version).then_some(())?;
+    }
+    Some(())
 }

@@ -50,6 +50,11 @@ pub enum Value {
         body_hash: Option<Digest>,
     },
     Failure,
+    /// A `Result` or `Failure` whose entry also records the proposed version with this `fingerprint`.
+    WithVersion {
+        result: Option<(Digest, Option<Digest>)>,
+        fingerprint: Digest,
+    },
 }
 
 impl Value {
@@ -63,13 +68,30 @@ impl Value {
             Self::Manifest(manifest_hash) | Self::Result { manifest_hash, .. } => {
                 Some(manifest_hash)
             }
+            Self::WithVersion { result, .. } => Some(result?.0),
             Self::Failure => None,
         }
+    }
+
+    /// Returns this outcome with the version that has `fingerprint`, or without a version.
+    pub fn replace_version(self, fingerprint: Option<Digest>) -> Self {
+        let result = self.get_manifest_hash().map(|hash| (hash, self.get_body_hash()));
+        match (self, result, fingerprint) {
+            (Self::Manifest(_), ..) => self,
+            (_, result, Some(fingerprint)) => Self::WithVersion { result, fingerprint },
+            (_, Some((manifest_hash, body_hash)), None) => Self::Result { manifest_hash, body_hash },
+            (_, None, None) => Self::Failure,
+        }
+    }
+
+    pub fn get_version_fingerprint(self) -> Option<Digest> {
+        if let Self::WithVersion { fingerprint, .. } = self { Some(fingerprint) } else { None }
     }
 
     pub fn get_body_hash(self) -> Option<Digest> {
         match self {
             Self::Result { body_hash, .. } => body_hash,
+            Self::WithVersion { result, .. } => result?.1,
             Self::Manifest(_) | Self::Failure => None,
         }
     }

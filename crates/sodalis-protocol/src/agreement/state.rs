@@ -26,7 +26,7 @@ pub enum AgreementRecord {
 }
 
 impl AgreementRecord {
-    /// Returns the values whose content the group must relay after this record.
+    /// Returns the values whose content the group must relay after this record. Its own is the last.
     pub fn list_values(&self) -> Vec<Value> {
         match self {
             Self::EnterView(_) => Vec::new(),

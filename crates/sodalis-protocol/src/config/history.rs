@@ -1,33 +1,44 @@
 //! The signed chain of configuration versions, which `consortium.toml` stores.
 //!
-//! The chain only grows, so two valid copies never fork. A version replaces others by naming an
-//! earlier `base_version`. The newest version and its bases are *effective*, the rest *cancelled*.
+//! The founders sign version 1. Each later version exists because a ledger entry records it, and the
+//! history keeps that entry as its proof, also after the ledger has deleted it.
 //!
-//! An operator signs one proposal for each number. One that does not get all signatures is
-//! *abandoned*: it takes its place in the chain unsigned, and a later version cancels it.
+//! Releases 0.1.0 to 0.3.0 added *unrecorded* versions, which only the operators signed. They precede all
+//! recorded ones. Such a version may name an earlier `base_version`, which *cancels* the versions in
+//! between, and those may be *abandoned*, that is unsigned. All other versions are *effective*.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Configuration, ConfigurationError};
-use crate::ledger::ChainHead;
+use super::{Configuration, ConfigurationError, Proposal};
+use crate::ledger::{ChainHead, Entry};
 use crate::{Digest, Epoch, GroupId, GroupSet, Party, PerGroup, PublicKey, Signature, SigningKey};
 
-const FILE_FORMAT: u32 = 2;
-/// The format of a history without abandoned versions.
-const SIGNED_FILE_FORMAT: u32 = 1;
+const MAX_FILE_FORMAT: u32 = 3;
 
-/// A configuration with each group's signature over its hash; see
-/// [`Configuration::get_approving_key`].
+/// A configuration with the proof that it is a version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignedConfiguration {
-    /// `None` for an abandoned version, which the next one covers with its `previous_hash`.
+    /// Each group's signature over the hash of an unrecorded version, unless it is abandoned; see
+    /// [`Configuration::get_approving_key`].
     pub signatures: Option<PerGroup<Signature>>,
     #[serde(serialize_with = "super::hashing::serialize_signed_fields")]
     pub configuration: Configuration,
+    pub record: Option<VersionRecord>,
+}
+
+/// The entry that has recorded a version, without a second copy of the configuration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VersionRecord {
+    /// The `first_epoch` of the proposal.
+    earliest_epoch: Epoch,
+    operator_signatures: BTreeMap<PublicKey, Signature>,
+    entry: Entry,
 }
 
 impl SignedConfiguration {
@@ -35,11 +46,29 @@ impl SignedConfiguration {
     pub fn sign_locally(configuration: Configuration, keys: PerGroup<&SigningKey>) -> Self {
         let hash = configuration.compute_hash();
         let signatures = keys.map_values(|key| key.sign_digest(hash));
-        Self { signatures: Some(signatures), configuration }
+        Self { signatures: Some(signatures), configuration, record: None }
     }
 
     pub fn create_abandoned(configuration: Configuration) -> Self {
-        Self { signatures: None, configuration }
+        Self { signatures: None, configuration, record: None }
+    }
+
+    /// Returns the entry that has recorded this version.
+    pub fn find_entry(&self) -> Option<Entry> {
+        let VersionRecord { earliest_epoch, operator_signatures, entry } = self.record.clone()?;
+        let configuration =
+            Configuration { first_epoch: earliest_epoch, ..self.configuration.clone() };
+        let proposal = Proposal { configuration, signatures: operator_signatures };
+        Some(Entry { proposal: Some(Arc::new(proposal)), ..entry })
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.signatures.is_none() && self.record.is_none()
+    }
+
+    /// Returns the first file format that can store this version.
+    fn get_file_format(&self) -> u32 {
+        if self.record.is_some() { 3 } else { 1 + u32::from(self.is_abandoned()) }
     }
 }
 
@@ -71,24 +100,70 @@ impl Consortium {
         Ok(consortium)
     }
 
-    /// Returns this history with those of `versions` that it lacks, and with their signatures for
-    /// its abandoned versions.
+    /// Returns this history with those of `versions` that it lacks. The caller must trust the source of
+    /// unrecorded ones, because retired keys can sign those.
     pub fn create_extension(
         &self,
         versions: &[SignedConfiguration],
     ) -> Result<Self, ConfigurationError> {
         let mut extended = self.clone();
         for offered in versions {
-            let version = offered.configuration.version;
-            if extended.find_version(version) != Some(&offered.configuration) {
+            if extended.find_version(offered.configuration.version) != Some(&offered.configuration) {
                 extended.push_version(offered.clone())?;
-            } else if offered.signatures.is_some() && extended.is_abandoned(version) {
-                extended.verify_signatures(offered)?;
-                extended.versions[version as usize - 1] = offered.clone();
             }
         }
         extended.check_signed(extended.get_latest().version)?;
         Ok(extended)
+    }
+
+    /// Returns this history with the further versions of an administrator's file. Ignores a file that ends
+    /// in an unrecorded version, because the groups may have refused that one.
+    pub fn merge_file(&self, file: &Self) -> Result<Self, ConfigurationError> {
+        if file.get_fingerprint() == self.get_fingerprint() && !file.has_recorded_version() {
+            return Ok(self.clone());
+        }
+        self.check_consistency(file)?;
+        self.create_extension(&file.versions)
+    }
+
+    pub fn has_recorded_version(&self) -> bool {
+        self.versions.last().is_some_and(|latest| latest.record.is_some())
+    }
+
+    /// Appends the version that `entry` records, unless it has none or this history has it already.
+    pub fn apply_entry(&mut self, entry: &Entry) -> Result<(), ConfigurationError> {
+        let Some(Proposal { configuration, signatures }) = entry.proposal.as_deref().cloned() else {
+            return Ok(());
+        };
+        let record = VersionRecord {
+            earliest_epoch: configuration.first_epoch,
+            operator_signatures: signatures,
+            entry: Entry { proposal: None, ..entry.clone() },
+        };
+        let first_epoch = self.get_window_end(entry.epoch);
+        let configuration = Configuration { first_epoch, ..configuration };
+        self.append_version(SignedConfiguration { signatures: None, configuration, record: Some(record) })
+    }
+
+    /// Returns the first epoch of a version that the entry of `epoch` records. A ledger that ends before
+    /// that entry determines the configuration of all earlier epochs.
+    pub fn get_window_end(&self, epoch: Epoch) -> Epoch {
+        epoch + self.get_latest().timing.get_window_length()
+    }
+
+    /// Returns whether the entry of `epoch` can record `proposal` as the next version, if its contents
+    /// and signatures are valid.
+    ///
+    /// The new version cancels pending unrecorded ones that would start no earlier. It waits for a
+    /// handover, because members approve a new operator by the version that introduces it.
+    pub fn can_record(&self, proposal: &Proposal, epoch: Epoch) -> bool {
+        let (proposed, first_epoch) = (&proposal.configuration, self.get_window_end(epoch));
+        let mut later = self.list_effective_versions().filter(|it| it.first_epoch >= first_epoch);
+        self.hashes.last() == Some(&proposed.previous_hash)
+            && proposed.first_epoch <= first_epoch
+            && later.all(|it| {
+                it.version > 1 && it.replaced_group.is_none() && !self.is_recorded(it.version)
+            })
     }
 
     /// Checks that `proposal` can follow this history and `abandoned`.
@@ -114,21 +189,43 @@ impl Consortium {
     /// Also accepts an abandoned version, in which no history may end.
     fn push_version(&mut self, version: SignedConfiguration) -> Result<(), ConfigurationError> {
         let configuration = &version.configuration;
-        configuration.check_successor_of((!self.versions.is_empty()).then_some(self))?;
-        let hash = match version.signatures {
-            Some(_) => self.verify_signatures(&version)?,
-            None => self.find_signed_base(configuration).map(|_| configuration.compute_hash())?,
+        let hash = if let Some(entry) = version.find_entry() {
+            self.verify_record(configuration, &entry).map_err(|it| configuration.create_error(it))?;
+            configuration.compute_hash()
+        } else if self.has_recorded_version() {
+            return Err(configuration.create_error("no ledger entry records it".to_owned()));
+        } else {
+            configuration.check_successor_of((!self.versions.is_empty()).then_some(self))?;
+            match version.signatures {
+                Some(_) => self.verify_signatures(&version)?,
+                None => self.find_signed_base(configuration).map(|_| configuration.compute_hash())?,
+            }
         };
         self.versions.push(version);
         self.hashes.push(hash);
-        let bases = self.list_bases(self.get_latest().version);
-        self.effective = bases.map(|base| base.version as usize - 1).collect();
-        self.effective.reverse();
+        let mut bases = Vec::from_iter(self.list_bases(self.get_latest().version));
+        bases.dedup_by(|base, successor| base.first_epoch >= successor.first_epoch);
+        self.effective = bases.iter().rev().map(|base| base.version as usize - 1).collect();
         Ok(())
     }
 
-    /// Verifies `version` under the keys of its base in this history, and returns its hash.
-    pub fn verify_signatures(
+    fn verify_record(&self, configuration: &Configuration, entry: &Entry) -> Result<(), String> {
+        if self.versions.is_empty() {
+            return Err("the founders must sign the first version".to_owned());
+        }
+        entry.verify_signatures(self).map_err(|error| error.to_string())?;
+        if configuration.first_epoch != self.get_window_end(entry.epoch) {
+            return Err(format!("first_epoch must be {}", self.get_window_end(entry.epoch)));
+        }
+        if !entry.proposal.as_ref().is_some_and(|it| self.can_record(it, entry.epoch)) {
+            let (epoch, latest) = (entry.epoch, self.get_latest().version);
+            return Err(format!("the entry of epoch {epoch} cannot record it after version {latest}"));
+        }
+        Ok(())
+    }
+
+    /// Verifies the unrecorded `version` under the keys of its base, and returns its hash.
+    fn verify_signatures(
         &self,
         version: &SignedConfiguration,
     ) -> Result<Digest, ConfigurationError> {
@@ -167,7 +264,11 @@ impl Consortium {
     }
 
     fn is_abandoned(&self, version: u32) -> bool {
-        self.versions[version as usize - 1].signatures.is_none()
+        self.versions[version as usize - 1].is_abandoned()
+    }
+
+    fn is_recorded(&self, version: u32) -> bool {
+        self.versions[version as usize - 1].record.is_some()
     }
 
     pub fn find_hash(&self, version: u32) -> Option<Digest> {
@@ -212,7 +313,9 @@ impl Consortium {
     /// Returns the endpoints of `group` in `epoch`, followed by those that later versions add.
     pub fn list_endpoints(&self, group: GroupId, epoch: Epoch) -> Vec<String> {
         let versions = self.list_group_versions(group, epoch);
-        deduplicate_addresses(versions.flat_map(|version| version.groups[group].endpoints.clone()))
+        let endpoints = versions.filter_map(|it| it.groups.get(group)).flat_map(|it| &it.endpoints);
+        let mut seen = BTreeSet::new();
+        endpoints.filter(|address| seen.insert(*address)).cloned().collect()
     }
 
     /// Returns the largest number of members in `epoch` or later.
@@ -232,20 +335,9 @@ impl Consortium {
         last_index.map_or(&[], |&last_index| &self.versions[start_index..=last_index])
     }
 
-    /// Returns the first epoch that another version governs than when `known_version` was the
-    /// newest. That is true of every later epoch too.
-    pub fn find_first_changed_epoch(&self, known_version: u32) -> Option<Epoch> {
-        let known: Vec<_> = self.list_bases(known_version).collect();
-        let is_known = |version| known.iter().any(|known| known.version == version);
-        let added = self.list_effective_versions().filter(|new| !is_known(new.version));
-        let cancelled = known.iter().copied().filter(|old| !self.is_effective(old.version));
-        added.chain(cancelled).map(|configuration| configuration.first_epoch).min()
-    }
-
     /// Returns the contents of `consortium.toml`, which [`FromStr`] reads.
     pub fn encode_file(&self) -> String {
-        let is_signed = self.versions.iter().all(|version| version.signatures.is_some());
-        let format = if is_signed { SIGNED_FILE_FORMAT } else { FILE_FORMAT };
+        let format = self.versions.iter().map(SignedConfiguration::get_file_format).fold(1, u32::max);
         let file = ConsortiumFile { format, versions: self.versions.clone() };
         toml::to_string(&file).expect("a configuration is representable in TOML")
     }
@@ -254,7 +346,7 @@ impl Consortium {
         &self.versions
     }
 
-    /// Returns the three or four groups, which are the same in every version.
+    /// Returns the three or four groups of the newest version.
     pub fn get_groups(&self) -> GroupSet {
         self.get_latest().get_groups()
     }
@@ -298,14 +390,17 @@ impl Consortium {
         }
     }
 
-    /// Returns the versions that replace `group` and take effect after `epoch`.
+    /// Returns the unrecorded versions that replace `group` and take effect after `epoch`. Unlike the
+    /// successor in a recorded version, theirs also takes over the earlier epochs.
     pub fn list_later_handovers(
         &self,
         group: GroupId,
         epoch: Epoch,
     ) -> impl Iterator<Item = &Configuration> {
         self.list_effective_versions().skip(1).filter(move |configuration| {
-            configuration.replaced_group == Some(group) && configuration.first_epoch > epoch
+            configuration.replaced_group == Some(group)
+                && configuration.first_epoch > epoch
+                && !self.is_recorded(configuration.version)
         })
     }
 
@@ -325,8 +420,7 @@ impl Consortium {
         })
     }
 
-    /// Returns the keys with which `party` may sign new statements about `epoch`. The successor of a
-    /// group signs for the epochs that its predecessor left open.
+    /// Returns the keys with which `party` may sign new statements about `epoch`.
     pub fn list_effective_keys(&self, party: &Party, epoch: Epoch) -> Vec<PublicKey> {
         let mut keys = Vec::from_iter(self.get_configuration(epoch).find_signing_key(party));
         if let Party::Group(group) = *party {
@@ -368,18 +462,12 @@ impl Consortium {
     }
 }
 
-/// Keeps the first occurrence of each address.
-pub(crate) fn deduplicate_addresses(addresses: impl Iterator<Item = String>) -> Vec<String> {
-    let mut seen = BTreeSet::new();
-    addresses.filter(|address| seen.insert(address.clone())).collect()
-}
-
 impl FromStr for Consortium {
     type Err = ConfigurationError;
 
     fn from_str(text: &str) -> Result<Self, ConfigurationError> {
         let file: ConsortiumFile = toml::from_str(text)?;
-        if !(SIGNED_FILE_FORMAT..=FILE_FORMAT).contains(&file.format) {
+        if !(1..=MAX_FILE_FORMAT).contains(&file.format) {
             return Err(ConfigurationError::UnsupportedFormat(file.format));
         }
         Self::new(file.versions)

@@ -21,8 +21,7 @@ use sodalis_sketch::{Layout, LayoutParameters};
 pub use approvals::{Approvals, ListApprovingMembers, Operator, ReportApprovals};
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
 use hashing::HASH_VERSION;
-pub(crate) use history::deduplicate_addresses;
-pub use history::{Consortium, SignedConfiguration};
+pub use history::{Consortium, SignedConfiguration, VersionRecord};
 pub use pool::{
     ListProposals, MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, ProposalPool, SubmitProposal,
     merge_proposal, select_signed_proposal, select_valid_proposals,
@@ -125,7 +124,7 @@ impl fmt::Debug for LayoutKey {
 pub enum ConfigurationError {
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
-    #[error("format {0} is not supported; this release reads formats 1 and 2")]
+    #[error("format {0} is not supported; this release reads formats 1 to 3")]
     UnsupportedFormat(u32),
     #[error(
         "configuration version {0} has no signatures, so a later one must cancel it; if the nodes \

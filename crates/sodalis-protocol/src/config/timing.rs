@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
 
+const MIN_WINDOW_EPOCH_COUNT: u64 = 16;
+const MIN_WINDOW_SECONDS: u64 = 160;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClockKind {
@@ -58,6 +61,12 @@ impl Timing {
 
     pub fn get_epoch_millis(&self) -> u64 {
         self.epoch_seconds * 1000
+    }
+
+    /// Returns the number of epochs from an entry that records a version to that version's first epoch.
+    /// A ledger therefore determines the configuration of this many epochs after its end.
+    pub fn get_window_length(&self) -> u64 {
+        MIN_WINDOW_SECONDS.div_ceil(self.epoch_seconds).max(MIN_WINDOW_EPOCH_COUNT)
     }
 
     /// Returns the epoch that contains `unix_millis`.

@@ -178,12 +178,7 @@ impl Roster {
                 slow_resource,
             }
         });
-        // The planner raises the version of an existing roster.
-        let version = match self.nodes.is_empty() {
-            true => consortium.get_latest().version,
-            false => self.get_configuration_version(),
-        };
-        let mut successor = self.create_successor(nodes.collect(), version, unix_millis);
+        let mut successor = self.create_successor(nodes.collect(), unix_millis);
         let notice_millis =
             consortium.get_latest().timing.get_epoch_millis() / WEIGHT_NOTICE_DIVISOR;
         successor.schedule_weights(

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{LocalVote, Participation};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, AgreementState, Subject, Value};
-use crate::ledger::{Contribution, Contributors, Manifest, Outcome, Vote, compute_entry_hash};
-use crate::{Digest, Epoch, Name, Signed};
+use crate::ledger::{Contribution, Contributors, Manifest, Outcome, UnsignedEntry, Vote};
+use crate::config::Proposal;
+use crate::{Digest, Name, Signed};
 
 /// Verified certificates by member and submission id.
 pub type Certificates = BTreeMap<(Name, Digest), Arc<AcceptanceCertificate>>;
@@ -30,6 +31,10 @@ pub struct EpochState {
     pub manifest: Option<Arc<Manifest>>,
     /// The hashes of the result bodies that are durable in the group.
     pub stored_bodies: BTreeSet<Digest>,
+    /// The proposed versions that `outcome_agreement` names, by fingerprint.
+    pub versions: BTreeMap<Digest, Arc<Proposal>>,
+    /// The fingerprint of the version that the group's vote carries.
+    pub attached_version: Option<Digest>,
     pub vote: Option<LocalVote>,
     /// The votes that justify a failed entry, once `outcome_agreement` needs them.
     pub failure_votes: Vec<Signed<Vote>>,
@@ -39,19 +44,6 @@ pub struct EpochState {
     /// Whether release 0.3.0 or an earlier one left the epoch open. It may have given receipts
     /// without certificates, or have opened another manifest, so the group agrees on no new one.
     pub is_legacy: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct UnsignedEntry {
-    pub previous_hash: Digest,
-    pub outcome: Outcome,
-    pub hash: Digest,
-}
-
-impl UnsignedEntry {
-    pub(super) fn new(epoch: Epoch, previous_hash: Digest, outcome: Outcome) -> Self {
-        Self { hash: compute_entry_hash(epoch, previous_hash, &outcome), previous_hash, outcome }
-    }
 }
 
 impl EpochState {
@@ -70,13 +62,9 @@ impl EpochState {
         self.outcome_agreement.decision.is_some()
     }
 
-    /// Returns whether the group has signed anything for a result that may still be decided.
-    pub fn supports_result(&self) -> bool {
-        self.outcome_agreement.list_values().iter().any(|value| *value != Value::Failure)
-    }
-
     /// Returns the outcome that `value` names, unless it is for another manifest than the decided one.
     pub fn find_outcome(&self, value: Value) -> Option<Outcome> {
+        let value = value.replace_version(None);
         let Value::Result { manifest_hash, body_hash } = value else {
             return (value == Value::Failure).then_some(Outcome::Failed);
         };
@@ -88,6 +76,10 @@ impl EpochState {
         })
     }
 
+    pub fn find_version(&self, value: Value) -> Option<&Arc<Proposal>> {
+        self.versions.get(&value.get_version_fingerprint()?)
+    }
+
     pub(super) fn list_certified(&self) -> impl Iterator<Item = Contribution<'_>> {
         self.certificates.values().map(|it| (&it.member, it.submission_id, it.gap))
     }
@@ -97,6 +89,9 @@ impl EpochState {
             Value::Manifest(hash) => self.manifests.contains_key(&hash),
             Value::Result { .. } => value.get_manifest_hash() == self.decided_manifest_hash,
             Value::Failure => !self.failure_votes.is_empty(),
+            Value::WithVersion { fingerprint, .. } => {
+                self.versions.contains_key(&fingerprint) && self.has_content(value.replace_version(None))
+            }
         }
     }
 
@@ -132,7 +127,7 @@ impl EpochState {
         };
         if let Some(value) = value.filter(|_| self.vote.is_none()) {
             (self.is_sealed, self.vote) = (true, Some(vote));
-            self.outcome_agreement.input = Some(value);
+            self.outcome_agreement.input = Some(value.replace_version(self.attached_version));
             self.stored_bodies.extend(value.get_body_hash());
         }
     }

@@ -39,7 +39,7 @@ impl Planner<'_> {
             if let Some(body_hash) = value.get_body_hash().filter(|_| !rules.is_stored(value)) {
                 let holders = self.list_other_groups(epoch).into_iter().filter(|&group| {
                     let prepares = [&statements[group].input, &statements[group].prepare];
-                    prepares.into_iter().flatten().any(|prepare| prepare.phase.0 == value)
+                    prepares.into_iter().flatten().any(|it| it.phase.0.get_body_hash() == Some(body_hash))
                 });
                 plan.missing_bodies.insert((epoch, body_hash), holders.collect());
             }
@@ -91,10 +91,10 @@ struct OutcomeRules<'a> {
 /// Returns the outcomes that the `votes` of distinct groups make valid, with any failure last.
 ///
 /// A result needs an honest group's vote. A failure needs the votes of all groups but one, of which
-/// no two are for the same result.
+/// no two are for the same result. The versions that votes carry make no difference.
 fn list_valid_outcomes(votes: &[SignedPhase<Prepare>], quorums: Quorums) -> Vec<Value> {
     let mut counts = BTreeMap::<Value, usize>::new();
-    votes.iter().for_each(|vote| *counts.entry(vote.phase.0).or_default() += 1);
+    votes.iter().for_each(|vote| *counts.entry(vote.phase.0.replace_version(None)).or_default() += 1);
     let abort_count = counts.remove(&Value::Failure).unwrap_or(0);
     let failure = (abort_count + counts.len() >= quorums.failure).then_some(Value::Failure);
     counts.retain(|_, count| *count >= quorums.one_honest);
@@ -112,7 +112,11 @@ impl<'a> OutcomeRules<'a> {
         let mut rules = Self { planner, epoch, open, votes, valid_values: Vec::new() };
         let statements = planner.store.get_instance(instance, planner.consortium);
         let inputs = Vec::from_iter(statements.iter_values().filter_map(|it| it.input.clone()));
+        let version = planner.choose_version(planner.state, epoch).map(|it| it.compute_fingerprint());
+        // Two of three groups can only decide a failure without a version, so that stays a candidate.
+        let add_version = |value: Value| version.map(|_| value.replace_version(version));
         rules.valid_values = (list_valid_outcomes(&inputs, rules.get_quorums()).into_iter())
+            .flat_map(|value| add_version(value).into_iter().chain([value]))
             .filter(|&value| rules.is_usable(value))
             .map(|value| ValidValue { value, inputs: inputs.clone() })
             .collect();
@@ -175,13 +179,20 @@ impl ValueRules for OutcomeRules<'_> {
     }
 
     fn is_valid(&self, value: Value, inputs: &[SignedPhase<Prepare>]) -> bool {
-        list_valid_outcomes(inputs, self.get_quorums()).contains(&value)
+        let Self { planner, epoch, .. } = *self;
+        list_valid_outcomes(inputs, self.get_quorums()).contains(&value.replace_version(None))
+            && value.get_version_fingerprint().is_none_or(|fingerprint| {
+                (planner.find_version(epoch, fingerprint))
+                    .is_some_and(|it| planner.supports_version(planner.state, epoch, it))
+            })
     }
 
     fn is_usable(&self, value: Value) -> bool {
         let Some(outcome) = self.open.find_outcome(value) else { return false };
+        let version = value.get_version_fingerprint();
         // An entry that an earlier release approved is a permanent lock.
-        self.open.unsigned_entry.as_ref().is_none_or(|approved| approved.outcome == outcome)
+        (self.open.unsigned_entry.as_ref()).is_none_or(|it| it.outcome == outcome && version.is_none())
+            && version.is_none_or(|it| self.planner.find_version(self.epoch, it).is_some())
             && match &outcome {
                 Outcome::Published { manifest, .. } | Outcome::Withheld { manifest } => {
                     manifest.configuration_hash
@@ -189,7 +200,7 @@ impl ValueRules for OutcomeRules<'_> {
                 }
                 Outcome::Failed => {
                     self.planner.state.get_recovery().is_logged(self.epoch)
-                        && (self.open.has_content(value)
+                        && (self.open.has_content(Value::Failure)
                             || find_failure_votes(&self.votes).is_some())
                 }
             }
@@ -202,7 +213,11 @@ impl ValueRules for OutcomeRules<'_> {
 
 impl InstanceRules for OutcomeRules<'_> {
     fn plan_content(&self, record: &AgreementRecord, plan: &mut Plan) {
-        if record.list_values().contains(&Value::Failure)
+        let values = record.list_values();
+        if let Some(fingerprint) = values.last().and_then(|value| value.get_version_fingerprint()) {
+            self.planner.plan_version_content(self.epoch, fingerprint, plan);
+        }
+        if values.iter().any(|value| value.replace_version(None) == Value::Failure)
             && !plan.get_epoch(self.epoch).has_content(Value::Failure)
             && let Some(votes) = find_failure_votes(&self.votes)
         {

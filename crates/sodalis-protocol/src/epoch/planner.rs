@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    EpochState, EvaluationQueue, GroupState, LocalVote, MissingBodies, Record, StatementStore,
-    UnsignedEntry, ViewTimers,
+    EpochState, EvaluationQueue, GroupState, MissingBodies, Record, StatementStore,
+    ViewTimers,
 };
-use crate::ledger::{AbortReason, Entry, Outcome};
+use crate::ledger::{Entry, Outcome};
 use crate::{Consortium, Epoch, GroupId, GroupSet};
 
 /// What a leader knows at one instant.
@@ -61,12 +61,13 @@ impl Planner<'_> {
     pub fn create_plan(&self) -> Plan {
         let (records, view_timers, missing_bodies) = Default::default();
         let mut plan = Plan { records, view_timers, missing_bodies, state: self.state.clone() };
-        for record in self.plan_rosters().into_iter().chain(self.plan_new_version()) {
+        for record in self.plan_rosters() {
             plan.add_record(record);
         }
         while let Some(entry) = self.find_next_entry(&plan.state) {
             plan.add_record(Record::Adopt(entry));
         }
+        self.plan_attachment(&mut plan);
         for epoch in self.list_closed_epochs(&plan.state) {
             if !self.is_replaced(self.group, epoch) && !plan.get_epoch(epoch).is_outcome_decided() {
                 self.plan_manifest(epoch, &mut plan);
@@ -82,7 +83,7 @@ impl Planner<'_> {
         &self,
         state: &GroupState,
     ) -> impl Iterator<Item = Epoch> + use<> {
-        let window = state.get_window();
+        let window = state.get_window(self.consortium);
         let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis));
         (window.start.0..end_epoch.0).map(Epoch)
     }
@@ -97,40 +98,6 @@ impl Planner<'_> {
             .collect()
     }
 
-    /// Records a new configuration version in the group's roster, and aborts the epochs that have
-    /// already started under it.
-    ///
-    /// The group that signs a version last decides when it spreads. Just before a close, it could
-    /// let chosen gateways learn of it in time, and the other submissions would be refused.
-    ///
-    /// The roster never drops a version. So it waits while the group has committed a result under the
-    /// previous one: the last signer can still complete that, and all nodes then withdraw the version.
-    fn plan_new_version(&self) -> Vec<Record> {
-        let roster = self.state.get_roster(self.group);
-        let known_version = roster.get_configuration_version();
-        let latest_version = self.consortium.get_latest().version;
-        if roster.nodes.is_empty() || known_version >= latest_version || self.unix_millis == 0 {
-            return Vec::new();
-        }
-        let changed_epoch = self.consortium.find_first_changed_epoch(known_version);
-        let window = self.state.get_window();
-        let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis) + 1);
-        let vote = LocalVote::Abort(AbortReason::LateConfiguration);
-        let roster =
-            roster.create_successor(roster.nodes.clone(), latest_version, self.unix_millis);
-        let has_committed = self
-            .state
-            .list_conflicting_epochs(self.consortium)
-            .any(|(_, open)| open.supports_result());
-        let open_epochs = self.state.get_open_epochs();
-        ((window.start.0..end_epoch.0).map(Epoch))
-            .filter(|&epoch| changed_epoch.is_some_and(|changed_epoch| epoch >= changed_epoch))
-            .filter(|epoch| open_epochs.get(epoch).is_none_or(|open| open.vote.is_none()))
-            .map(|epoch| Record::Vote { epoch, vote })
-            .chain((!has_committed).then_some(Record::SetRoster { group: self.group, roster }))
-            .collect()
-    }
-
     /// Returns the entry that follows the head of `state`, received whole or assembled from approvals.
     fn find_next_entry(&self, state: &GroupState) -> Option<Entry> {
         let epoch = state.get_head().next_epoch;
@@ -138,21 +105,14 @@ impl Planner<'_> {
             return state.get_head().check_successor(entry).is_ok().then(|| entry.clone());
         }
         let open = state.get_open_epochs().get(&epoch)?;
-        let UnsignedEntry { previous_hash, outcome, hash } = open.unsigned_entry.clone()?;
+        let unsigned = open.unsigned_entry.as_ref()?;
         let quorums = self.consortium.get_configuration(epoch).get_quorums();
-        let signature_count = outcome.get_signature_count(quorums);
-        let signatures =
-            BTreeMap::from_iter(self.store.list_signatures(epoch, hash).take(signature_count));
-        let votes =
-            if outcome == Outcome::Failed { open.failure_votes.clone() } else { Vec::new() };
-        (signatures.len() == signature_count).then_some(Entry {
-            epoch,
-            previous_hash,
-            outcome,
-            hash,
-            signatures,
-            votes,
-        })
+        let signature_count = unsigned.get_signature_count(quorums);
+        let signatures = self.store.list_signatures(epoch, unsigned.hash).take(signature_count);
+        let signatures = BTreeMap::from_iter(signatures);
+        let is_failed = unsigned.outcome == Outcome::Failed;
+        let votes = if is_failed { open.failure_votes.clone() } else { Vec::new() };
+        (signatures.len() == signature_count).then(|| unsigned.clone().into_entry(signatures, votes))
     }
 
     /// Returns whether a successor inherits `epoch` from `group`.

@@ -51,6 +51,16 @@ pub enum Record {
         epoch: Epoch,
         votes: Vec<Signed<Vote>>,
     },
+    /// Supplies a proposed version that a later `AttachVersion` or `Agree` names by its fingerprint.
+    AddVersion {
+        epoch: Epoch,
+        proposal: Arc<Proposal>,
+    },
+    /// Sets the version that the group's vote will carry.
+    AttachVersion {
+        epoch: Epoch,
+        fingerprint: Option<Digest>,
+    },
     /// Takes a step in an agreement instance.
     Agree {
         instance: Instance,
@@ -80,6 +90,8 @@ pub enum Record {
     },
     /// Continues from a later verified entry, because no group retains those in between.
     Resume(Entry),
+    /// Precedes `Resume` with the newest version that the skipped entries may have recorded.
+    RequireVersion(u32),
     /// Discards final epochs before `epoch`, which a majority of voters has stored.
     Compact {
         epoch: Epoch,
@@ -113,6 +125,8 @@ impl Record {
             | Self::Seal(_)
             | Self::AddManifest(_)
             | Self::AddFailureVotes { .. }
+            | Self::AddVersion { .. }
+            | Self::AttachVersion { .. }
             | Self::Compact { .. } => false,
             _ => true,
         }

@@ -6,14 +6,16 @@ use std::num::NonZeroU8;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Name, is_network_address};
+use crate::{Consortium, Epoch, Name, is_network_address};
 
 /// The largest supported group.
 pub const MAX_NODE_COUNT: usize = sodalis_base::MAX_NODE_COUNT;
 /// The most entries of [`Roster::weights`].
 pub(super) const MAX_WEIGHT_CHANGE_COUNT: usize = 4;
-/// The low bits of a generation, which hold Unix milliseconds.
-const TIME_BITS: u32 = 46;
+/// Exceeds the generations of release 0.3.0, whose high bits held the configuration version.
+const MIN_GENERATION: u64 = 1 << 60;
+/// Exceeds every time in Unix milliseconds.
+const GENERATION_LIMIT_STEP: u64 = 1 << 46;
 
 /// Each node's relative share of the shards. A node without an entry has none.
 pub type NodeWeights = BTreeMap<Name, NonZeroU8>;
@@ -75,43 +77,31 @@ impl RosterNode {
 
 impl Roster {
     /// Returns the roster that supersedes this one, also at the other groups if this group was
-    /// rebuilt from nothing or replaced: the generation is the configuration version, then the time.
-    pub fn create_successor(
-        &self,
-        nodes: Vec<RosterNode>,
-        configuration_version: u32,
-        unix_millis: u64,
-    ) -> Self {
-        let minimum =
-            (u64::from(configuration_version) << TIME_BITS) | (unix_millis % (1 << TIME_BITS));
-        Self { generation: minimum.max(self.generation + 1), nodes, weights: self.weights.clone() }
+    /// rebuilt from nothing, because the generation follows the time.
+    pub fn create_successor(&self, nodes: Vec<RosterNode>, unix_millis: u64) -> Self {
+        let generation = get_generation_at(unix_millis).max(self.generation + 1);
+        Self { generation, nodes, weights: self.weights.clone() }
     }
 
     /// Returns a copy with a new generation, if this one precedes the group's restart at
     /// `restart_millis`. The other groups may know a newer one, and then ignore the group.
     pub fn renew_after_restart(&self, restart_millis: u64, unix_millis: u64) -> Option<Self> {
-        let version = self.get_configuration_version();
-        let restart_generation =
-            Self::default().create_successor(Vec::new(), version, restart_millis).generation;
-        (!self.nodes.is_empty() && self.generation < restart_generation).then(|| {
-            self.create_successor(self.nodes.clone(), version, unix_millis.max(restart_millis))
-        })
+        (!self.nodes.is_empty() && self.generation < get_generation_at(restart_millis))
+            .then(|| self.create_successor(self.nodes.clone(), unix_millis.max(restart_millis)))
     }
 
-    /// Returns a copy that supersedes `generation`, which another group has from this group's lost log.
-    ///
-    /// That group may be faulty, so it can change no version, nor make later generations overflow into one.
-    pub fn renew_after_conflict(&self, generation: u64) -> Option<Self> {
-        let half_range = 1 << (TIME_BITS - 1);
-        let is_valid = (self.generation..=self.generation | (half_range - 1)).contains(&generation)
-            && generation & half_range == 0;
-        (is_valid && !self.nodes.is_empty())
+    /// Returns a copy that supersedes `generation`, which another group has from this group's lost log or
+    /// from its predecessor. That group may be faulty, so it must leave room for later generations.
+    pub fn renew_after_conflict(&self, generation: u64, consortium: &Consortium) -> Option<Self> {
+        let limit = Self::get_max_generation(consortium) - GENERATION_LIMIT_STEP / 2;
+        ((self.generation..limit).contains(&generation) && !self.nodes.is_empty())
             .then(|| Self { generation: generation + 1, ..self.clone() })
     }
 
-    /// Returns the newest configuration version that the roster's author knew.
-    pub fn get_configuration_version(&self) -> u32 {
-        (self.generation >> TIME_BITS) as u32
+    /// Returns the highest generation that other groups accept. Each version raises it, so a new operator
+    /// can supersede every roster of its predecessor.
+    pub fn get_max_generation(consortium: &Consortium) -> u64 {
+        MIN_GENERATION + GENERATION_LIMIT_STEP * u64::from(consortium.get_latest().version)
     }
 
     pub fn find_node(&self, name: &Name) -> Option<&RosterNode> {
@@ -140,4 +130,8 @@ impl Roster {
             && self.weights.values().all(|weights| weights.len() <= MAX_NODE_COUNT)
             && self.nodes.iter().all(|node| is_network_address(&node.address))
     }
+}
+
+fn get_generation_at(unix_millis: u64) -> u64 {
+    MIN_GENERATION + unix_millis % (GENERATION_LIMIT_STEP / 2)
 }

@@ -39,7 +39,7 @@ impl StatementSigner {
             fence_end_epoch: state.get_fence().find_end_epoch(),
             ..StatementSet::default()
         };
-        for (&epoch, open) in state.get_open_epochs() {
+        for (&epoch, open) in state.get_open_epochs().range(state.get_window(planner.consortium)) {
             let input = SigningInput {
                 open: open.clone(),
                 configuration_hash: planner.consortium.get_configuration_hash(epoch),
@@ -94,6 +94,9 @@ fn sign_epoch(
         let approval = entry.map(|entry| EntryApproval { epoch, group, entry_hash: entry.hash });
         statements.outcome = sign_instance(Subject::Outcome)?;
         statements.vote = vote.map(|vote| keys.sign_statement(vote)).transpose()?;
+        statements.versions = (open.outcome_agreement.list_values().into_iter())
+            .filter_map(|it| Some((it.get_version_fingerprint()?, open.find_version(it)?.clone())))
+            .collect();
         statements.failure_votes.clone_from(&open.failure_votes);
         statements.approval = approval.map(|approval| keys.sign_statement(approval)).transpose()?;
     }

@@ -6,19 +6,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, LocalVote, Participation, Record, Roster, UnsignedEntry};
+use super::{EpochState, LocalVote, Participation, Record, Roster};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
 use crate::config::ProposalPool;
-use crate::ledger::{ChainHead, Entry, Manifest, Outcome};
+use crate::ledger::{ChainHead, Entry, Manifest, Outcome, UnsignedEntry};
 use crate::recovery::RecoveryState;
 use crate::restart::Fence;
 use crate::submission::Verdict;
 use crate::{Consortium, Digest, Epoch, GroupId, Name, PerGroup};
 
-/// How many epochs past the ledger head a group keeps state for. It bounds memory while the
-/// ledger is blocked, and is the batch size in which the epochs of an outage are failed.
-pub const EPOCH_WINDOW: u64 = 256;
+/// How many epochs past the ledger head a group keeps state for. It exceeds every
+/// [window](GroupState::get_window), and release 0.3.0 wrote records for that many.
+pub const MAX_OPEN_EPOCH_COUNT: u64 = 256;
 
 /// A final epoch, kept until nodes have stored its entry and late members have had their answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct FinalEpoch {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupState {
     pub(super) head: ChainHead,
+    /// No entry before `head` records a later version.
+    pub(super) required_version: u32,
     pub(super) open_epochs: BTreeMap<Epoch, Arc<EpochState>>,
     pub(super) final_epochs: BTreeMap<Epoch, Arc<FinalEpoch>>,
     pub(super) rosters: PerGroup<Arc<Roster>>,
@@ -47,6 +49,7 @@ impl GroupState {
     pub fn new(genesis: ChainHead) -> Self {
         Self {
             head: genesis,
+            required_version: 1,
             open_epochs: BTreeMap::new(),
             final_epochs: BTreeMap::new(),
             rosters: PerGroup::default(),
@@ -95,6 +98,12 @@ impl GroupState {
             Record::AddFailureVotes { epoch, votes } => {
                 self.update_epoch(epoch, |open| open.failure_votes = votes);
             }
+            Record::AddVersion { epoch, proposal } => self.update_epoch(epoch, |open| {
+                open.versions.entry(proposal.compute_fingerprint()).or_insert(proposal);
+            }),
+            Record::AttachVersion { epoch, fingerprint } => {
+                self.update_epoch(epoch, |open| open.attached_version = fingerprint);
+            }
             Record::Agree { instance: Instance { epoch, subject }, record } => {
                 let is_decision = matches!(record, AgreementRecord::Decide(_));
                 self.update_epoch(epoch, |open| open.apply_agreement_record(subject, record));
@@ -112,19 +121,11 @@ impl GroupState {
             Record::Adopt(entry) => self.adopt_entry(entry),
             Record::AdoptApproved { epoch, hash, signatures } => {
                 if let Some(approved) = self.find_approved_entry(epoch, hash) {
-                    let (UnsignedEntry { previous_hash, outcome, .. }, votes) =
-                        (approved.clone(), Vec::new());
-                    self.adopt_entry(Entry {
-                        epoch,
-                        previous_hash,
-                        outcome,
-                        hash,
-                        signatures,
-                        votes,
-                    });
+                    self.adopt_entry(approved.clone().into_entry(signatures, Vec::new()));
                 }
             }
             Record::Resume(entry) => self.resume_at_entry(entry),
+            Record::RequireVersion(version) => self.require_version(version),
             Record::Compact { epoch } => self.final_epochs = self.final_epochs.split_off(&epoch),
             Record::SetRoster { group, roster } => {
                 if roster.generation > self.rosters[group].generation {
@@ -163,7 +164,7 @@ impl GroupState {
     }
 
     pub(super) fn update_epoch(&mut self, epoch: Epoch, update: impl FnOnce(&mut EpochState)) {
-        if self.get_window().contains(&epoch) {
+        if (self.head.next_epoch..self.head.next_epoch + MAX_OPEN_EPOCH_COUNT).contains(&epoch) {
             update(Arc::make_mut(self.open_epochs.entry(epoch).or_default()));
         }
     }
@@ -201,7 +202,7 @@ impl GroupState {
                 && let Some(value) = open.outcome_agreement.get_decided_value()
                 && let Some(outcome) = open.find_outcome(value)
             {
-                let entry = UnsignedEntry::new(epoch, previous_hash, outcome);
+                let entry = UnsignedEntry::new(epoch, previous_hash, outcome, open.find_version(value).cloned());
                 Arc::make_mut(open).unsigned_entry = Some(entry);
             }
             epoch = epoch + 1;
@@ -223,9 +224,14 @@ impl GroupState {
         is_certain.then_some(entry.hash)
     }
 
+    fn require_version(&mut self, version: u32) {
+        self.required_version = self.required_version.max(version);
+    }
+
     fn adopt_entry(&mut self, entry: Entry) {
         if self.head.check_successor(&entry).is_ok() {
             self.head = entry.get_head();
+            entry.proposal.iter().for_each(|it| self.require_version(it.configuration.version));
             let open = self.open_epochs.remove(&entry.epoch).unwrap_or_default();
             let mut participation = open.participation.clone();
             if let Some(manifest) = entry.outcome.get_manifest() {
@@ -265,9 +271,12 @@ impl GroupState {
         self.head
     }
 
-    /// Returns the epochs on which records have an effect.
-    pub fn get_window(&self) -> Range<Epoch> {
-        self.head.next_epoch..self.head.next_epoch + EPOCH_WINDOW
+    /// Returns the epochs after the head whose configuration is certain. A node signs and verifies
+    /// statements only about these. There are none while `consortium` lacks a recorded version.
+    pub fn get_window(&self, consortium: &Consortium) -> Range<Epoch> {
+        let start = self.head.next_epoch;
+        let has_all_versions = consortium.get_latest().version >= self.required_version;
+        start..if has_all_versions { consortium.get_window_end(start) } else { start }
     }
 
     /// Returns the epochs past the ledger head that have any record.
@@ -309,20 +318,6 @@ impl GroupState {
 
     pub fn is_in_maintenance(&self) -> bool {
         self.is_in_maintenance
-    }
-
-    /// Returns the open epochs that may still get a result under another version than `consortium`
-    /// has for them.
-    pub fn list_conflicting_epochs<'a>(
-        &'a self,
-        consortium: &'a Consortium,
-    ) -> impl Iterator<Item = (Epoch, &'a EpochState)> {
-        self.open_epochs.iter().map(|(&epoch, open)| (epoch, &**open)).filter(|(epoch, open)| {
-            let expected_hash = consortium.get_configuration_hash(*epoch);
-            (open.supports_result() || open.vote.is_none() && !open.is_outcome_decided())
-                && (open.find_decided_manifest())
-                    .is_some_and(|manifest| manifest.configuration_hash != expected_hash)
-        })
     }
 
     /// Returns the manifest of an open epoch once it is decided, and that of a retained result.

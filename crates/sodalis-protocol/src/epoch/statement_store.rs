@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use super::{Certificates, EpochStatements, GroupState, Roster, StatementError, StatementSet};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{Instance, InstanceStatements};
+use crate::config::Proposal;
 use crate::ledger::{Entry, Manifest, Vote};
 use crate::restart::Fence;
 use crate::{Consortium, Digest, Epoch, GroupId, Name, PerGroup, Signature, Signed};
@@ -51,7 +52,7 @@ impl StatementStore {
         // An entry may be unverifiable only because this node lacks a configuration version, so
         // it does not invalidate the statements beside it.
         if let Some(entry) = &statement_set.last_entry
-            && state.get_window().contains(&entry.epoch)
+            && state.get_window(consortium).contains(&entry.epoch)
             && !self.entries.contains_key(&entry.epoch)
             && entry.verify_signatures(consortium).is_ok()
         {
@@ -59,7 +60,7 @@ impl StatementStore {
         }
         // Nor does one epoch with an unknown key invalidate the others.
         let mut result = Ok(());
-        for (&epoch, statements) in statement_set.epochs.range(state.get_window()) {
+        for (&epoch, statements) in statement_set.epochs.range(state.get_window(consortium)) {
             let known = self.get_statements(epoch, sender);
             if *known != **statements {
                 let verified = statements.verify_signatures(known, sender, epoch, consortium);
@@ -76,12 +77,13 @@ impl StatementStore {
         &self,
         certificates: &[Arc<AcceptanceCertificate>],
         state: &GroupState,
+        consortium: &Consortium,
     ) -> Vec<Arc<AcceptanceCertificate>> {
         let mut selected = BTreeSet::new();
         let is_new = |certificate: &&Arc<AcceptanceCertificate>| {
             let AcceptanceCertificate { epoch, ref member, submission_id, .. } = ***certificate;
             let key = (member.clone(), submission_id);
-            state.get_window().contains(&epoch)
+            state.get_window(consortium).contains(&epoch)
                 && state.is_accepting(epoch)
                 && !state.is_certified(epoch, member, submission_id)
                 && self.find_certificate(epoch, &key).is_none()
@@ -174,6 +176,10 @@ impl StatementStore {
 
     pub(super) fn find_manifest(&self, epoch: Epoch, hash: Digest) -> Option<&Arc<Manifest>> {
         self.list_statements(epoch).find_map(|statements| statements.manifests.get(&hash))
+    }
+
+    pub(super) fn find_version(&self, epoch: Epoch, fingerprint: Digest) -> Option<&Arc<Proposal>> {
+        self.list_statements(epoch).find_map(|statements| statements.versions.get(&fingerprint))
     }
 
     pub(super) fn find_certificate(

@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EPOCH_WINDOW, GroupState, Roster};
+use super::{GroupState, MAX_OPEN_EPOCH_COUNT, Roster};
 use crate::acceptance::{AcceptanceCertificate, CertificateError};
 use crate::agreement::{Instance, InstanceStatements, Subject};
+use crate::config::Proposal;
 use crate::ledger::{Entry, EntryApproval, Manifest, Vote};
 use crate::rpc::{Access, Rpc};
 use crate::{Consortium, Digest, Epoch, GroupId, MAX_GROUP_COUNT, SignatureError, Signed};
 
-/// Every group's seal, and the sender's own seal and its proposed, prepared and locked manifests.
-const MAX_MANIFEST_COUNT: usize = MAX_GROUP_COUNT + 4;
+/// Every group's input, and the sender's own input and its proposed, prepared and locked values.
+const MAX_VALUE_COUNT: usize = MAX_GROUP_COUNT + 4;
 
 /// One group's statements about one epoch, with the content of the values that they name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub struct EpochStatements {
     /// By hash.
     pub manifests: BTreeMap<Digest, Arc<Manifest>>,
     pub outcome: InstanceStatements,
+    /// The proposed versions that `outcome` names, by fingerprint.
+    pub versions: BTreeMap<Digest, Arc<Proposal>>,
     /// The input of `outcome` in the form that a failed entry cites, which names an abort's reason.
     pub vote: Option<Signed<Vote>>,
     /// The votes of any groups that justify a failure.
@@ -56,6 +59,8 @@ pub struct StatementReceipt {
     pub next_epoch: Epoch,
     /// The hashes of the manifests in the receiver's log.
     pub known_manifests: BTreeSet<Digest>,
+    /// The fingerprints of the proposed versions there.
+    pub known_versions: BTreeSet<Digest>,
     pub leader_address: Option<String>,
     /// The generation of another roster of the sender, which the receiver keeps instead of this one.
     pub conflicting_generation: Option<u64>,
@@ -65,9 +70,11 @@ impl StatementReceipt {
     /// Returns a receipt that names no leader and no conflict.
     pub fn from_state(state: &GroupState) -> Self {
         let manifests = state.get_open_epochs().values().flat_map(|open| open.manifests.keys());
+        let versions = state.get_open_epochs().values().flat_map(|open| open.versions.keys());
         Self {
             next_epoch: state.get_head().next_epoch,
             known_manifests: manifests.copied().collect(),
+            known_versions: versions.copied().collect(),
             leader_address: None,
             conflicting_generation: None,
         }
@@ -78,12 +85,12 @@ impl StatementReceipt {
 pub enum StatementError {
     #[error("the statement set's roster or epoch count exceeds the limits")]
     Oversized,
-    #[error("the statement set is from configuration version {0}, which this node lacks")]
-    UnknownVersion(u32),
     #[error(
         "a statement under epoch {0} is oversized, or names another epoch, group, view or hash"
     )]
     Misplaced(Epoch),
+    #[error("a proposed version under epoch {0} is invalid, or this node lacks its parent")]
+    InvalidVersion(Epoch),
     #[error(transparent)]
     Signature(#[from] SignatureError),
     #[error(transparent)]
@@ -113,15 +120,17 @@ impl StatementSet {
                 .manifests
                 .retain(|hash, _| !receipt.known_manifests.contains(hash));
         }
+        for statements in self.epochs.values_mut().filter(|it| !it.versions.is_empty()) {
+            Arc::make_mut(statements).versions.retain(|it, _| !receipt.known_versions.contains(it));
+        }
     }
 
     pub(super) fn check_limits(&self, consortium: &Consortium) -> Result<(), StatementError> {
-        if !self.roster.is_well_formed() || self.epochs.len() as u64 > EPOCH_WINDOW {
+        if !self.roster.is_well_formed()
+            || self.roster.generation > Roster::get_max_generation(consortium)
+            || self.epochs.len() as u64 > MAX_OPEN_EPOCH_COUNT
+        {
             return Err(StatementError::Oversized);
-        }
-        let version = self.roster.get_configuration_version();
-        if version > consortium.get_latest().version {
-            return Err(StatementError::UnknownVersion(version));
         }
         Ok(())
     }
@@ -167,8 +176,17 @@ impl EpochStatements {
                     && manifest.contributors.len().max(manifest.gaps.len()) <= max_member_count
                     && manifest.compute_hash() == *hash
         };
+        let is_authorized = |(fingerprint, proposal): (&Digest, &Arc<Proposal>)| {
+            verified.versions.get(fingerprint) == Some(proposal)
+                || proposal.compute_fingerprint() == *fingerprint
+                    && (consortium.find_base(&proposal.configuration))
+                        .is_some_and(|parent| proposal.verify(parent).is_ok())
+        };
+        if self.versions.len() > MAX_VALUE_COUNT || !self.versions.iter().all(is_authorized) {
+            return Err(StatementError::InvalidVersion(epoch));
+        }
         if signers.into_iter().flatten().any(|signer| signer != (sender, epoch))
-            || self.manifests.len() > MAX_MANIFEST_COUNT
+            || self.manifests.len() > MAX_VALUE_COUNT
             || !self.manifests.iter().all(is_well_formed)
             || self.failure_votes.len() > MAX_GROUP_COUNT
             || self.failure_votes.iter().any(|vote| vote.epoch != epoch)

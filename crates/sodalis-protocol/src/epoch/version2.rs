@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    EpochState, FinalEpoch, GroupState, LocalVote, Participation, Record, Roster, UnsignedEntry,
+    EpochState, FinalEpoch, GroupState, LocalVote, Participation, Record, Roster,
 };
-use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome, Vote};
+use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome, UnsignedEntry, Vote};
 use crate::rpc::{DecodeError, decode_value};
 use crate::version2::PerGroup;
 use crate::{Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
@@ -191,7 +191,7 @@ impl EpochState {
             && (is_failure || self.find_voted_result().as_ref() == Some(&outcome))
         {
             (self.is_sealed, self.is_legacy) = (true, true);
-            self.unsigned_entry = Some(UnsignedEntry::new(epoch, previous_hash, outcome));
+            self.unsigned_entry = Some(UnsignedEntry::new(epoch, previous_hash, outcome, None));
             if is_failure {
                 self.failure_votes = votes;
             }
@@ -253,7 +253,7 @@ impl GroupState {
             }
             AbbreviatedRecord::Adopt { epoch, previous_hash, hash, signatures } => {
                 let (outcome, votes) = (self.open_epochs.get(&epoch)?.find_voted_result()?, vec![]);
-                Record::Adopt(Entry { epoch, previous_hash, outcome, hash, signatures, votes })
+                Record::Adopt(Entry { epoch, previous_hash, outcome, proposal: None, hash, signatures, votes })
             }
         })
     }

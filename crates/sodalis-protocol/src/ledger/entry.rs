@@ -1,21 +1,28 @@
 //! Ledger entries and their validity.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
+use super::outcome::EncodedOutcome;
+use crate::config::Proposal;
+use crate::quorum::Quorums;
 use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
 use crate::{
     Consortium, Digest, Epoch, GroupId, Party, Signature, SignatureError, Signed, Statement,
 };
 
-/// The final word on one epoch. The findings of a published epoch are a separate body.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// An epoch's signed outcome. The findings of a published epoch are a separate body.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(from = "EncodedEntry<EncodedOutcome<'_>>")]
 pub struct Entry {
     pub epoch: Epoch,
     pub previous_hash: Digest,
     pub outcome: Outcome,
-    /// See [`compute_entry_hash`].
+    /// The configuration version that the entry records; see [`Consortium::apply_entry`].
+    pub proposal: Option<Arc<Proposal>>,
+    /// See [`UnsignedEntry::new`].
     pub hash: Digest,
     /// Signatures of [`EntryApproval`] statements.
     pub signatures: BTreeMap<GroupId, Signature>,
@@ -24,9 +31,85 @@ pub struct Entry {
     pub votes: Vec<Signed<Vote>>,
 }
 
-/// Hashes an entry. The chain starts at the consortium's fingerprint, which binds every entry.
-pub fn compute_entry_hash(epoch: Epoch, previous_hash: Digest, outcome: &Outcome) -> Digest {
-    Digest::hash_value("sodalis entry v1", &(epoch, previous_hash, outcome.compute_hash()))
+/// The stored form of an [`Entry`], which has the fields of release 0.1.0.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EncodedEntry<O> {
+    epoch: Epoch,
+    previous_hash: Digest,
+    outcome: O,
+    hash: Digest,
+    signatures: BTreeMap<GroupId, Signature>,
+    votes: Vec<Signed<Vote>>,
+}
+
+impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
+    fn from(encoded: EncodedEntry<EncodedOutcome<'_>>) -> Self {
+        let EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes } = encoded;
+        let proposal = match &outcome {
+            EncodedOutcome::Extended { proposal, .. } => proposal.clone(),
+            _ => None,
+        };
+        Self { epoch, previous_hash, outcome: outcome.into(), proposal, hash, signatures, votes }
+    }
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes } = self.clone();
+        if proposal.is_none() {
+            return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }
+                .serialize(output);
+        }
+        let result = outcome.get_manifest().map(|it| (it.clone(), outcome.get_body_hash()));
+        let outcome = EncodedOutcome::Extended { result, proposal };
+        EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }.serialize(output)
+    }
+}
+
+/// The part of an [`Entry`] that its signatures cover.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnsignedEntry {
+    pub epoch: Epoch,
+    pub previous_hash: Digest,
+    pub outcome: Outcome,
+    pub proposal: Option<Arc<Proposal>>,
+    pub hash: Digest,
+}
+
+impl UnsignedEntry {
+    /// Hashes an entry. The chain starts at the consortium's fingerprint, which binds every entry.
+    pub fn new(
+        epoch: Epoch,
+        previous_hash: Digest,
+        outcome: Outcome,
+        proposal: Option<Arc<Proposal>>,
+    ) -> Self {
+        let fields = (epoch, previous_hash, outcome.compute_hash());
+        let hash = match &proposal {
+            Some(it) => Digest::hash_value("sodalis entry v2", &(fields, it.compute_fingerprint())),
+            None => Digest::hash_value("sodalis entry v1", &fields),
+        };
+        Self { epoch, previous_hash, outcome, proposal, hash }
+    }
+
+    /// Returns how many groups sign this entry. Any two such sets for different entries share two
+    /// groups, so one lying group cannot make both valid.
+    pub fn get_signature_count(&self, quorums: Quorums) -> usize {
+        match (&self.outcome, &self.proposal) {
+            (Outcome::Failed, None) => quorums.failure,
+            _ => quorums.certificate,
+        }
+    }
+
+    pub fn into_entry(
+        self,
+        signatures: BTreeMap<GroupId, Signature>,
+        votes: Vec<Signed<Vote>>,
+    ) -> Entry {
+        let Self { epoch, previous_hash, outcome, proposal, hash } = self;
+        Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes }
+    }
 }
 
 /// A group's signature on an entry. A group signs at most one per epoch.
@@ -65,13 +148,17 @@ pub enum EntryError {
     Votes { epoch: Epoch, status: Status },
     #[error("epoch {epoch} used configuration {received}, which is not the one known for it")]
     Configuration { epoch: Epoch, received: Digest },
+    #[error("epoch {epoch} records an invalid version: {cause}")]
+    Version { epoch: Epoch, cause: String },
 }
 
 impl Entry {
     /// Checks everything except the entry's position in the chain.
     pub fn verify_signatures(&self, consortium: &Consortium) -> Result<(), EntryError> {
         let (epoch, status) = (self.epoch, self.outcome.get_status());
-        if self.hash != compute_entry_hash(epoch, self.previous_hash, &self.outcome) {
+        let unsigned =
+            UnsignedEntry::new(epoch, self.previous_hash, self.outcome.clone(), self.proposal.clone());
+        if self.hash != unsigned.hash {
             return Err(EntryError::Hash { epoch });
         }
         if let Some(manifest) = self.outcome.get_manifest()
@@ -81,7 +168,7 @@ impl Entry {
         }
         let quorums = consortium.get_configuration(epoch).get_quorums();
         let (expected, received) =
-            (self.outcome.get_signature_count(quorums), self.signatures.len());
+            (unsigned.get_signature_count(quorums), self.signatures.len());
         if received != expected {
             return Err(EntryError::SignatureCount { epoch, status, expected, received });
         }
@@ -96,7 +183,14 @@ impl Entry {
         if !is_justified || self.votes.iter().any(|vote| vote.epoch != epoch) {
             return Err(EntryError::Votes { epoch, status });
         }
-        Ok(self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?)
+        self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?;
+        self.verify_proposal(consortium).map_err(|cause| EntryError::Version { epoch, cause })
+    }
+
+    fn verify_proposal(&self, consortium: &Consortium) -> Result<(), String> {
+        let Some(proposal) = &self.proposal else { return Ok(()) };
+        let parent = consortium.find_base(&proposal.configuration).ok_or("its parent is unknown")?;
+        proposal.verify(parent).map_err(|error| error.to_string())
     }
 
     /// Returns why the epoch failed, if it did.

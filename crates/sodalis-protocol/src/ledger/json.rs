@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Activity, Findings, FindingsFormat, InvalidShard, Source};
 
 use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
+use crate::config::Proposal;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
 
 /// One epoch's result. Every field is covered by the signatures or follows from one that is.
@@ -40,12 +41,43 @@ pub struct EpochResult {
     pub invalid_shards: Vec<InvalidShardName>,
     /// The submission id of each of `contributors`.
     pub submission_ids: Vec<Digest>,
+    /// The configuration version that the entry records.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recorded_version: Option<RecordedVersion>,
     pub previous_hash: Digest,
     pub hash: Digest,
     #[serde(deserialize_with = "deserialize_signatures")]
     pub signatures: BTreeMap<GroupId, Signature>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub votes: Vec<Signed<Vote>>,
+}
+
+/// Names a version without its contents, because `layout_key` is secret from outsiders.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecordedVersion {
+    pub version: u32,
+    /// The fingerprint of the proposal that the operators signed.
+    pub fingerprint: Digest,
+}
+
+impl RecordedVersion {
+    fn from_proposal(proposal: &Proposal) -> Self {
+        Self { version: proposal.configuration.version, fingerprint: proposal.compute_fingerprint() }
+    }
+
+    fn find_proposal(self, consortium: &Consortium) -> Result<Arc<Proposal>, String> {
+        let mut versions = consortium.get_versions().iter();
+        let version = versions.find(|it| it.configuration.version == self.version);
+        let proposal = version.and_then(|version| version.find_entry()?.proposal);
+        proposal.filter(|proposal| Self::from_proposal(proposal) == self).ok_or_else(|| {
+            format!(
+                "it records configuration version {} with fingerprint {}, which the consortium file \
+                 lacks; use the consortium.toml from the data directory of a gateway or node",
+                self.version, self.fingerprint
+            )
+        })
+    }
 }
 
 /// Refuses a repeated group, of which a map would keep, and verify, only the last signature.
@@ -107,6 +139,7 @@ impl EpochResult {
             activity: findings.activity,
             truncated: findings.truncated,
             submission_ids,
+            recorded_version: entry.proposal.as_deref().map(RecordedVersion::from_proposal),
             previous_hash: entry.previous_hash,
             hash: entry.hash,
             signatures: entry.signatures.clone(),
@@ -196,7 +229,8 @@ impl EpochResult {
             Status::Failed => return Err("a failed result cannot have contributors".into()),
         };
         let Self { epoch, previous_hash, hash, signatures, votes, .. } = self;
-        let entry = Entry { epoch, previous_hash, outcome, hash, signatures, votes };
+        let proposal = self.recorded_version.map(|it| it.find_proposal(consortium)).transpose()?;
+        let entry = Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes };
         if entry.get_failure_reason() != self.reason {
             return Err("reason does not follow from the attached votes".into());
         }

@@ -5,8 +5,8 @@ mod json;
 mod outcome;
 mod vote;
 
-pub use entry::{ChainHead, Entry, EntryApproval, EntryError, compute_entry_hash};
-pub use json::{EpochResult, InvalidShardName, ResultError};
+pub use entry::{ChainHead, Entry, EntryApproval, EntryError, UnsignedEntry};
+pub use json::{EpochResult, InvalidShardName, RecordedVersion, ResultError};
 pub(crate) use outcome::BasicManifest;
 pub use outcome::{
     BodyHasher, Contribution, Contributors, Manifest, Outcome, Status, compute_body_hash,

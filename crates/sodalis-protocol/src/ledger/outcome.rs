@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::quorum::Quorums;
+use crate::config::Proposal;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, Name, count_partial_members};
 
 /// Submission ids by member. A member's position in this order is its contributor index.
@@ -106,12 +106,14 @@ pub enum Outcome {
 /// The stored and hashed form of an [`Outcome`]. Without gaps it is that of release
 /// 0.1.0, so its entries need no conversion and keep their signatures.
 #[derive(Serialize, Deserialize)]
-enum EncodedOutcome<'a> {
+pub(super) enum EncodedOutcome<'a> {
     Published { manifest: BasicManifest<'a>, body_hash: Digest },
     Withheld { manifest: BasicManifest<'a> },
     Failed,
     PublishedWithGaps { manifest: Arc<Manifest>, body_hash: Digest },
     WithheldWithGaps { manifest: Arc<Manifest> },
+    /// Also holds the fields that release 0.4.0 added to an entry. It is not hashed in this form.
+    Extended { result: Option<(Arc<Manifest>, Option<Digest>)>, proposal: Option<Arc<Proposal>> },
 }
 
 /// A [`Manifest`] without gaps.
@@ -137,9 +139,10 @@ impl From<EncodedOutcome<'_>> for Outcome {
                 Self::Published { manifest: manifest.into(), body_hash }
             }
             Withheld { manifest } => Self::Withheld { manifest: manifest.into() },
-            Failed => Self::Failed,
-            PublishedWithGaps { manifest, body_hash } => Self::Published { manifest, body_hash },
-            WithheldWithGaps { manifest } => Self::Withheld { manifest },
+            Failed | Extended { result: None, .. } => Self::Failed,
+            PublishedWithGaps { manifest, body_hash }
+            | Extended { result: Some((manifest, Some(body_hash))), .. } => Self::Published { manifest, body_hash },
+            WithheldWithGaps { manifest } | Extended { result: Some((manifest, None)), .. } => Self::Withheld { manifest },
         }
     }
 }
@@ -206,11 +209,5 @@ impl Outcome {
             Self::Published { body_hash, .. } => Some(*body_hash),
             Self::Withheld { .. } | Self::Failed => None,
         }
-    }
-
-    /// Returns how many groups sign an entry with this outcome. Any two such sets for different
-    /// outcomes share two groups, so one lying group cannot make two entries valid.
-    pub fn get_signature_count(&self, quorums: Quorums) -> usize {
-        if *self == Self::Failed { quorums.failure } else { quorums.certificate }
     }
 }

@@ -42,7 +42,7 @@ impl Replay {
     pub async fn open_for_cluster(cluster: &ClusterDirectory) -> anyhow::Result<Self> {
         let consortium: Arc<Consortium> =
             Arc::new(parse_file(&cluster.get_consortium_path(), str::parse)?);
-        let (_, consortium_receiver) = watch::channel(consortium.clone());
+        let (history, consortium_receiver) = watch::channel(consortium.clone());
         let mut submitters = Vec::new();
         for name in &cluster.get_specification().members {
             let key_directory = cluster.get_process_directory(Role::Gateway, name).join("keys");
@@ -61,7 +61,7 @@ impl Replay {
         Ok(Self {
             consortium,
             submitters,
-            ledger: Ledger::open_on_host(host, consortium_receiver).await?,
+            ledger: Ledger::open_on_host(host, history).await?,
         })
     }
 

@@ -9,14 +9,13 @@ use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
-use sodalis_host::{SystemHost, get_unix_millis, parse_file, read_toml_file};
-use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE, VersionStore};
+use sodalis_host::{get_unix_millis, parse_file, read_toml_file};
+use sodalis_ledger::{STORED_CONSORTIUM_FILE, SharedHistory, extend_history, poll_versions};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, GroupId, Party, TrustedHistories};
-use tokio::sync::watch;
+use sodalis_protocol::{Consortium, GroupId, Party};
 use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,28 +71,22 @@ pub struct Connection {
     pub transport: Arc<TlsTransport>,
     pub client: Client,
     /// Keeps `transport` level with `consortium`.
-    trusted_history: watch::Sender<Arc<TrustedHistories>>,
+    trusted_history: SharedHistory,
 }
 
 impl Connection {
-    /// Uses the history in the process's data directory, or else its installed one, which may end
-    /// in a version that the consortium has refused.
+    /// Uses the history in the process's data directory, with the recorded versions of its installed one.
     pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
-        let installed = parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
-        let installed: Arc<Consortium> = Arc::new(installed);
-        let mut consortium = installed.clone();
+        let mut consortium = parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
         let data_directory = config_path.with_file_name(config.data_directory);
         let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
         if stored_path.exists() {
-            consortium = Arc::new(parse_file(&stored_path, str::parse)?);
-            (consortium.check_consistency(&installed))
+            consortium = (parse_file(&stored_path, str::parse::<Consortium>)?.merge_file(&consortium))
                 .with_context(|| stored_path.display().to_string())?;
         }
-        let trusted_history = watch::Sender::new(Arc::new(TrustedHistories {
-            accepted: consortium.clone(),
-            installed,
-        }));
+        let consortium = Arc::new(consortium);
+        let trusted_history = SharedHistory::new(consortium.clone());
         let key_directory = config_path.with_file_name(config.key_directory);
         let transport =
             TlsTransport::open_with_keys(&key_directory, trusted_history.subscribe(), None)?;
@@ -101,40 +94,20 @@ impl Connection {
         Ok(Self { consortium, data_directory, transport, client, trusted_history })
     }
 
-    /// Uses `history` if it is longer. Fails if it contradicts the known one.
-    fn extend_history(&mut self, history: Consortium) -> anyhow::Result<()> {
-        history.check_consistency(&self.consortium)?;
-        if history.get_latest().version > self.consortium.get_latest().version {
-            self.consortium = Arc::new(history);
-            let accepted = self.consortium.clone();
-            self.trusted_history.send_modify(|trusted| Arc::make_mut(trusted).accepted = accepted);
-        }
+    /// Adds the recorded versions of `file`. Fails if it contradicts the known history.
+    pub fn merge_history_file(&mut self, file: &Consortium) -> anyhow::Result<()> {
+        extend_history(&self.trusted_history, |known| known.merge_file(file))?;
+        self.consortium = self.trusted_history.borrow().clone();
         Ok(())
-    }
-
-    /// Treats `history` as the installed one if it is longer, because it may end in a version that
-    /// the consortium has refused. Fails if it contradicts the known one.
-    pub fn extend_installed_history(&self, history: Consortium) -> anyhow::Result<()> {
-        history.check_consistency(&self.consortium)?;
-        if history.get_latest().version > self.get_histories().installed.get_latest().version {
-            let installed = Arc::new(history);
-            self.trusted_history
-                .send_modify(|trusted| Arc::make_mut(trusted).installed = installed);
-        }
-        Ok(())
-    }
-
-    pub fn get_histories(&self) -> Arc<TrustedHistories> {
-        self.trusted_history.borrow().clone()
     }
 
     pub fn list_endpoints(&self, group: GroupId) -> Vec<Peer> {
         let epoch = self.consortium.get_epoch_at(get_unix_millis());
-        let endpoints = self.get_histories().list_endpoints(group, epoch).into_iter();
+        let endpoints = self.consortium.list_endpoints(group, epoch).into_iter();
         endpoints.map(|address| Peer { party: Party::Group(group), address }).collect()
     }
 
-    /// Takes the versions that two groups serve, by the same rules as the process itself.
+    /// Takes the versions that two groups report, by the same rules as the process itself.
     pub async fn fetch_versions(&mut self) -> anyhow::Result<()> {
         let groups = self.consortium.get_groups();
         let mut queries =
@@ -154,31 +127,16 @@ impl Connection {
         let [first, second] = newer_versions[..] else { return Ok(()) };
         let expected_version = first.min(second);
 
-        let directory = tempfile::tempdir()?;
-        let host = SystemHost::open_directory(directory.path())?;
-        let party = self.transport.get_identity().party.clone();
-        let versions = VersionStore::open_on_host(host.clone(), party, (*self.consortium).clone())?;
-        versions.set_installed(self.get_histories().installed.clone());
-        let mut history = versions.watch_consortium();
-        let ledger = Ledger::open_on_host(host, history.clone()).await?;
-        let client = self.client.clone();
-        let take_versions = async {
-            while self.consortium.get_latest().version < expected_version {
-                history.changed().await?;
-                self.extend_history((**history.borrow_and_update()).clone())?;
-            }
-            anyhow::Ok(())
-        };
+        let mut changes = self.trusted_history.subscribe();
+        let arrival = changes.wait_for(|history| history.get_latest().version >= expected_version);
         tokio::select! {
-            never = versions.follow_groups(&client, &ledger) => match never {},
-            taken = timeout(VERSION_TIMEOUT, take_versions) => taken.unwrap_or_else(|_| {
-                eprintln!(
-                    "the groups have configuration version {expected_version}, which this \
-                     directory lacks; add it with `sodalis consortium install`"
-                );
-                Ok(())
-            }),
+            never = poll_versions(&self.client, &self.trusted_history, get_unix_millis) => match never {},
+            arrival = timeout(VERSION_TIMEOUT, arrival) => if arrival.is_err() {
+                eprintln!("warning: cannot fetch configuration version {expected_version} from the groups");
+            },
         }
+        self.consortium = self.trusted_history.borrow().clone();
+        Ok(())
     }
 
     /// Sends the idempotent `request` to a node of `group`, and repeats it after a temporary error.

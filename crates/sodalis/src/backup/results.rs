@@ -40,29 +40,6 @@ pub async fn import_results<R: Read>(
     Ok(())
 }
 
-/// Returns the gateway's first entry from `first_epoch` on that has a manifest, and so names its version.
-pub fn find_first_evaluated_entry<R: Read>(
-    consortium: &Consortium,
-    first_epoch: Epoch,
-    query_gateway: impl Fn(&str) -> anyhow::Result<R>,
-) -> anyhow::Result<Option<Entry>> {
-    let mut last_epoch = first_epoch.0.saturating_sub(1);
-    loop {
-        let start_epoch = last_epoch;
-        let path = format!("/v1/epochs?after={last_epoch}&limit={PAGE_RESULT_COUNT}");
-        for result in ResultReader::new(query_gateway(&path)?) {
-            let (entry, _) = result?.into_entry_and_body(consortium)?;
-            if entry.outcome.get_manifest().is_some() {
-                return Ok(Some(entry));
-            }
-            last_epoch = entry.epoch.0;
-        }
-        if last_epoch <= start_epoch {
-            return Ok(None);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use sodalis_host::SystemHost;

@@ -10,7 +10,7 @@ use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
 use sodalis_history::{SNAPSHOT_FILE, save_snapshot};
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
-use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore};
+use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore, extend_history};
 use sodalis_net::Peer;
 use sodalis_protocol::{Consortium, Epoch, Party};
 use ureq::Body;
@@ -67,7 +67,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         saved_history.map(|it| String::from_utf8_lossy(&it).parse::<Consortium>())
     {
         let describe_failure = || format!("cannot extend {}", output_directory.display());
-        connection.extend_installed_history(saved).with_context(describe_failure)?;
+        connection.merge_history_file(&saved).with_context(describe_failure)?;
     }
     connection.fetch_versions().await?;
 
@@ -169,33 +169,18 @@ impl Backup {
 
     async fn save_results(&self) -> anyhow::Result<()> {
         let Self { connection, host, .. } = self;
-        let (party, accepted) =
-            (&connection.transport.get_identity().party, &connection.consortium);
-        let versions =
-            VersionStore::open_on_host(host.clone(), party.clone(), (**accepted).clone())?;
-        let get_history = || versions.watch_consortium().borrow().clone();
-        // `versions` only logs a failed write.
+        let known = &*connection.consortium;
+        let history = VersionStore::open_on_host(host.clone(), known.clone())?.get_history();
+        extend_history(&history, |saved| saved.create_extension(known.get_versions()))?;
+        let get_history = || history.borrow().clone();
         let save_history = || {
             let history = get_history().encode_file();
             write_durably(&*host.get_disk(), STORED_CONSORTIUM_FILE, &[history.as_bytes()])
         };
-        let ledger = Ledger::open_on_host(host.clone(), versions.watch_consortium()).await?;
-        versions.take_accepted_versions(accepted, &ledger).await?;
-        let query = |path: &str| Ok(self.query_gateway(path)?.into_reader());
-        // The gateway may have withdrawn a saved version. Without it, the groups have the evidence.
-        if let Some(epoch) = get_history().find_first_changed_epoch(accepted.get_latest().version)
-            && self.is_member()
-            && let Ok(Some(entry)) = find_first_evaluated_entry(accepted, epoch, query)
-        {
-            versions.withdraw_contradicted_versions(&entry, &ledger).await?;
-        }
+        let ledger = Ledger::open_on_host(host.clone(), history.clone()).await?;
         save_history()?;
-
-        let changes = versions.watch_consortium();
-        let download = tokio::select! {
-            download = self.download_results(&ledger) => download,
-            never = versions.withdraw_refused_versions(&connection.client, &ledger) => match never {},
-        };
+        let changes = history.subscribe();
+        let download = self.download_results(&ledger).await;
         if changes.has_changed()? {
             save_history()?;
         }

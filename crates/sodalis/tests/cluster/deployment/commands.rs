@@ -395,7 +395,7 @@ async fn node_with_an_outdated_file_starts_and_accepts_its_certificate_with_the_
     let ledger = Ledger::open_on_host(node.host.clone(), node.watch_consortium()).await.unwrap();
     fs::copy(guide.get_path("history"), history).unwrap();
     tokio::select! {
-        never = node.follow_changes(&ledger) => match never {},
+        never = node.follow_changes() => match never {},
         checked = node.check_certificate() => checked.unwrap(),
     }
 }
@@ -431,7 +431,7 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
         assert_eq!(node.transport.get_expiry_seconds(), second_expiry);
     };
     tokio::select! {
-        never = node.follow_changes(&ledger) => match never {},
+        never = node.follow_changes() => match never {},
         checked = timeout(Duration::from_secs(120), check_renewals) => checked.unwrap(),
     }
 }
