@@ -40,6 +40,10 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    pub fn is_given(&self) -> bool {
+        self.config.is_some() || self.dir.is_some()
+    }
+
     pub fn find_config_path(self) -> anyhow::Result<PathBuf> {
         if let Some(path) = self.config {
             return Ok(path);
@@ -69,6 +73,7 @@ pub struct Connection {
     pub consortium: Arc<Consortium>,
     /// The process's data directory, which is on this machine only if the process is.
     pub data_directory: PathBuf,
+    pub key_directory: PathBuf,
     pub transport: Arc<TlsTransport>,
     pub client: Client,
     /// Keeps `transport` level with `consortium`.
@@ -98,7 +103,7 @@ impl Connection {
         let transport =
             TlsTransport::open_with_keys(&key_directory, trusted_history.subscribe(), None)?;
         let client = Client::new(transport.clone());
-        Ok(Self { consortium, data_directory, transport, client, trusted_history })
+        Ok(Self { consortium, data_directory, key_directory, transport, client, trusted_history })
     }
 
     /// Uses `history` if it is longer. Fails if it contradicts the known one.

@@ -1,21 +1,18 @@
-//! A party's key directory: its signing keys, authorities, public file and signed fingerprints.
+//! A party's key directory: its private keys and its public file.
 //!
-//! Rotation adds `signing-N.key` or `authority-N.key` with the next `N`, and never replaces a key.
+//! Rotation adds `operator-N.key`, `signing-N.key` or `authority-N.key` with the next `N`, and never
+//! replaces a key.
 
-use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_host::{IfExists, write_private_file};
-use sodalis_host::{parse_file, parse_private_file, read_toml_file};
+use sodalis_host::{IfExists, parse_private_file, read_toml_file, write_private_file};
 use sodalis_net::certificates::{create_authority, issue_certificates};
 use sodalis_net::tls::Credentials;
-use sodalis_protocol::{Configuration, Consortium, Digest, Name, Party, PublicKey, SigningKey};
+use sodalis_protocol::{Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
-
-use super::proposal::{Proposal, ProposalSignature, find_base};
 
 /// Format 2 adds `operator_key`.
 const PUBLIC_FILE_FORMAT: u32 = 2;
@@ -148,61 +145,6 @@ impl KeyDirectory {
         })
     }
 
-    /// Records that the party signs `proposal`. Fails if it has signed another version with one of
-    /// its numbers: the group that signs last could complete both.
-    ///
-    /// An abandoned version may differ from the recorded one if two other signers of the recorded one
-    /// have signed, as `signed_by_others`, proposals that differ from it too. One of them is honest,
-    /// so nobody can complete the recorded one. That holds only because a record never changes.
-    ///
-    /// Keeps a copy of `proposal`, without which the operators could not abandon it.
-    pub fn record_signed_proposal(
-        &self,
-        proposal: &Proposal,
-        signed_by_others: &[ProposalSignature],
-        history: Option<&Consortium>,
-    ) -> anyhow::Result<()> {
-        let mut records = Vec::new();
-        for configuration in proposal.list_versions() {
-            let (version, fingerprint) = (configuration.version, configuration.compute_hash());
-            let path = self.0.join(format!("signed-v1/{}-{version}", configuration.consortium_id));
-            let get_copy_path = |hash: Digest| self.0.join(format!("signed-v1/{hash}.toml"));
-            let parse_hash = |text: &str| text.trim().parse::<Digest>().map_err(io::Error::other);
-            let signed = path.exists().then(|| parse_file(&path, parse_hash)).transpose()?;
-            if let Some(signed) = signed.filter(|signed| *signed != fingerprint) {
-                // Release 0.2.0 kept no copy.
-                let copy_path = Some(get_copy_path(signed)).filter(|path| path.exists());
-                ensure!(
-                    version < proposal.configuration.version,
-                    "this group has signed another version {version}, {signed}, and two signatures \
-                     can fork the history; propose this one again with `--abandon {}`",
-                    copy_path.unwrap_or_else(|| "FILE_OF_THAT_PROPOSAL".into()).display()
-                );
-                let is_different =
-                    |it: &Configuration| it.version == version && it.compute_hash() != signed;
-                ensure!(
-                    signed_by_others.len() >= configuration.get_quorums().one_honest
-                        && signed_by_others
-                            .iter()
-                            .all(|it| it.proposal.list_versions().any(is_different)),
-                    "the proposal abandons another version {version} than {signed}, which this \
-                     group has signed; sign last, because `--after` needs the signatures of two \
-                     other groups, on this proposal or on a `--rival` without {signed}"
-                );
-                let recorded = read_signed_version(&get_copy_path(signed), signed)?;
-                for other in signed_by_others {
-                    check_signer(other, &recorded, history)?;
-                }
-            }
-            records.push((get_copy_path(fingerprint), proposal.encode_file()?, IfExists::Replace));
-            if signed.is_none() {
-                records.push((path, format!("{fingerprint}\n"), IfExists::Fail));
-            }
-        }
-        (records.into_iter())
-            .try_for_each(|(path, text, if_exists)| write_private_file(&path, &text, if_exists))
-    }
-
     fn add_key(&self, kind: &str, contents: &str) -> anyhow::Result<()> {
         let number = self.list_keys(kind)?.pop().map_or(1, |(number, _)| number + 1);
         write_private_file(&self.0.join(format!("{kind}-{number}.key")), contents, IfExists::Fail)
@@ -223,35 +165,6 @@ impl KeyDirectory {
         keys.sort();
         Ok(keys)
     }
-}
-
-/// Returns the version with `fingerprint` from the copy of a signed proposal at `path`.
-fn read_signed_version(path: &Path, fingerprint: Digest) -> anyhow::Result<Configuration> {
-    let proposal = path.exists().then(|| Proposal::read_file(path)).transpose()?;
-    let mut versions = proposal.iter().flat_map(Proposal::list_versions);
-    versions.find(|it| it.compute_hash() == fingerprint).cloned().with_context(|| {
-        format!("`--after` needs the signed proposal {fingerprint}; copy it to {}", path.display())
-    })
-}
-
-/// Fails unless `other` is signed with the key that `recorded` needs. A group and its successor have
-/// separate records, so a signature of one says nothing about what the other signs.
-fn check_signer(
-    other: &ProposalSignature,
-    recorded: &Configuration,
-    history: Option<&Consortium>,
-) -> anyhow::Result<()> {
-    let (group, fingerprint) = (other.group, recorded.compute_hash());
-    let base = find_base(history, recorded)
-        .with_context(|| format!("the history lacks the base of {fingerprint}"))?;
-    let key = recorded.get_approving_key(group, Some(base));
-    ensure!(
-        key.is_valid_signature(other.proposal.configuration.compute_hash(), &other.signature),
-        "in `--after`, the signature of group {group} is invalid for the key {key}, with which \
-         {fingerprint} can be completed; an earlier key's or a successor's does not count, so \
-         `--abandon` that proposal, which this group has signed"
-    );
-    Ok(())
 }
 
 fn read_secret(path: &Path) -> anyhow::Result<Zeroizing<String>> {

@@ -1,10 +1,12 @@
 //! What operators and members do outside the server processes: keys, proposals and queries.
 
 pub mod connection;
+pub mod differences;
 pub mod group_survey;
 pub mod keys;
 pub mod maintenance;
+pub mod pool;
 pub mod prefixes;
 pub mod proposal;
 pub mod sample;
-pub mod version_status;
+pub mod signatures;

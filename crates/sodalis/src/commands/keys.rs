@@ -7,8 +7,8 @@ use ipnet::IpNet;
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Consortium, GroupId, Name, Party};
 
+use crate::administration::differences::flatten_public_file;
 use crate::administration::keys::KeyDirectory;
-use crate::administration::proposal::flatten_public_file;
 
 #[derive(clap::Args)]
 pub struct Arguments {

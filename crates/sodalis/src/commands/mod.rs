@@ -41,7 +41,7 @@ pub enum Command {
     Decode(decode::Arguments),
     /// Create, issue and rotate a group's or member's keys
     Keys(keys::Arguments),
-    /// Propose, sign and install versions of the consortium's configuration
+    /// Propose, sign and approve versions of the consortium's configuration
     Consortium(consortium::Arguments),
     /// Draw the secret sample of a member's unused space that it monitors
     Sample(sample::Arguments),

@@ -15,7 +15,7 @@ use sodalis_protocol::{Consortium, Epoch, Gap, GroupId, Name, Party};
 
 use crate::administration::connection::{CALL_TIMEOUT, Connection, ConnectionArguments};
 use crate::administration::group_survey::GroupSurvey;
-use crate::administration::version_status::print_versions;
+use crate::administration::pool::print_pending_versions;
 
 pub type Arguments = ConnectionArguments;
 
@@ -41,7 +41,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let healthy_groups = survey.list_healthy_groups(consortium);
     let mut is_healthy = healthy_groups.len() >= consortium.get_latest().get_quorums().certificate;
-    print_versions(&connection).await;
+    print_pending_versions(&connection).await;
     let live_nodes = survey.list_statuses().flat_map(|(peer, status)| {
         let create_peer = |address: &String| Peer { address: address.clone(), ..peer.clone() };
         status.roster.list_live_nodes().map(move |node| (create_peer(&node.address), &node.name))

@@ -46,289 +46,80 @@ fn party_sees_the_fingerprints_that_operators_compare() {
     }
 }
 
-/// Returns the fingerprint of the new proposal `../NAME`.
-fn propose_version(guide: &Guide, name: &str, options: &str) -> String {
-    let command = format!("sodalis consortium propose {options} --output ../{name}");
-    guide.try_script("a", &command, &[]).unwrap().split_whitespace().last().unwrap().to_owned()
+/// Proposes `arguments`, and has the three operators sign through files.
+fn sign_offline(guide: &Guide, arguments: &str) -> Result<(), String> {
+    guide.try_script(
+        "a",
+        &format!("sodalis consortium propose {arguments} --output ../proposal"),
+        &[],
+    )?;
+    ["a", "b", "c"].into_iter().try_for_each(|group| {
+        let command = format!("sodalis consortium sign ../proposal --output ../{group}.signature");
+        guide.try_script(group, &command, &[]).map(drop)
+    })
 }
 
-fn sign_proposal(guide: &Guide, group: &str, name: &str, options: &str) -> Result<String, String> {
-    let command = format!("sodalis consortium sign ../{name} --output ../{name}.{group} {options}");
-    guide.try_script(group, &command, &[])
-}
-
-fn assemble_history(guide: &Guide, name: &str) -> Consortium {
-    let command =
-        format!("sodalis consortium assemble ../{name} ../{name}.? --output ../{name}.toml");
-    guide.try_script("c", &command, &[]).unwrap();
-    fs::read_to_string(guide.get_path(&format!("{name}.toml"))).unwrap().parse().unwrap()
-}
-
-#[test]
-fn last_signer_cannot_fork_the_history_with_an_abandoned_proposal() {
-    let guide = set_up_operators();
-    let first = propose_version(&guide, "first", "--start-in 2h");
-    propose_version(&guide, "rival", "--start-in 3h");
-    for group in ["a", "a", "b", "c"] {
-        sign_proposal(&guide, group, "first", "").unwrap();
-    }
-    let error = sign_proposal(&guide, "a", "rival", "").unwrap_err();
-    assert!(error.contains("signed another version 2") && error.contains(&first), "{error}");
-    assert!(!guide.get_path("rival.a").exists());
-
-    let second = propose_version(&guide, "second", "--start-in 3h --abandon ../first");
-    for group in ["a", "b", "c"] {
-        assert!(sign_proposal(&guide, group, "second", "").unwrap().contains(&first));
-    }
-    let [completed, abandoning] = ["first", "second"].map(|name| assemble_history(&guide, name));
-    completed.check_consistency(&abandoning).unwrap();
-    assert!(abandoning.list_effective_versions().map(|it| it.version).eq([1, 3]));
-
-    // If the nodes have started the first one, the operators continue from it.
-    let install_history = |name, fingerprint| {
-        let command =
-            format!("sodalis consortium install ../{name}.toml --fingerprint {fingerprint}");
-        guide.try_script("a", &command, &[])
-    };
-    install_history("second", &second).unwrap();
-    let propose = "sodalis consortium propose --start-in 4h --base-version 2 --output ../third";
-    let error = guide.try_script("a", propose, &[]).unwrap_err();
-    assert!(error.contains("version 2 has no signatures"), "{error}");
-    install_history("first", &first).unwrap();
-    assert!(guide.try_script("a", propose, &[]).unwrap().starts_with("version 4"));
-    assert!(install_history("first", &first).unwrap_err().contains("later version 3"));
-}
-
-#[test]
-fn operator_that_has_signed_a_rival_of_the_abandoned_proposal_signs_last() {
-    let guide = set_up_operators();
-    for (group, name, start_in) in [("a", "first", "2h"), ("b", "rival", "3h")] {
-        propose_version(&guide, name, &format!("--start-in {start_in}"));
-        sign_proposal(&guide, group, name, "").unwrap();
-    }
-    propose_version(&guide, "second", "--start-in 4h --abandon ../first");
-    for group in ["a", "c"] {
-        sign_proposal(&guide, group, "second", "").unwrap();
-    }
-    assert!(sign_proposal(&guide, "c", "rival", "").unwrap_err().contains("another version 2"));
-
-    let signature = fs::read_to_string(guide.get_path("second.c")).unwrap();
-    fs::write(guide.get_path("forged"), signature.replace("\"c\"", "\"a\"")).unwrap();
-    for (options, expected) in [
-        ("", "sign last"),
-        ("--after ../second.c ../second.c", "needs the signatures"),
-        ("--after ../forged ../second.c", "group a is invalid"),
-    ] {
-        let error = sign_proposal(&guide, "b", "second", options).unwrap_err();
-        assert!(error.contains(expected), "{error}");
-    }
-    sign_proposal(&guide, "b", "second", "--after ../second.a ../second.c").unwrap();
-    assert_eq!(assemble_history(&guide, "second").get_latest().version, 3);
-}
-
-#[test]
-fn operators_abandon_a_signed_proposal_whose_file_was_overwritten() {
-    let guide = set_up_operators();
-    let first = propose_version(&guide, "next", "--start-in 2h");
-    for group in ["a", "b"] {
-        sign_proposal(&guide, group, "next", "").unwrap();
-    }
-    propose_version(&guide, "next", "--start-in 3h");
-    let error = sign_proposal(&guide, "a", "next", "").unwrap_err();
-    let option = error.split('`').find(|text| text.starts_with("--abandon ")).expect(&error);
-    propose_version(&guide, "next", &format!("--start-in 3h {option}"));
-    for group in ["a", "b", "c"] {
-        assert!(sign_proposal(&guide, group, "next", "").unwrap().contains(&first));
-    }
-    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
-}
-
-#[test]
-fn operators_that_have_signed_three_different_proposals_replace_them() {
-    let guide = set_up_operators();
-    for (group, start_in) in [("a", "2h"), ("b", "3h"), ("c", "4h")] {
-        propose_version(&guide, start_in, &format!("--start-in {start_in}"));
-        sign_proposal(&guide, group, start_in, "").unwrap();
-    }
-    propose_version(&guide, "next", "--start-in 5h --abandon ../2h");
-    sign_proposal(&guide, "a", "next", "").unwrap();
-    assert!(sign_proposal(&guide, "b", "next", "").unwrap_err().contains("--rival"));
-    sign_proposal(&guide, "b", "next", "--after ../next.a ../4h.c --rival ../4h").unwrap();
-    // Otherwise b and c could each move to the other's proposal, and a could complete both.
-    for name in ["2h", "4h"] {
-        assert!(sign_proposal(&guide, "b", name, "").unwrap_err().contains("another version 2"));
-    }
-    sign_proposal(&guide, "c", "next", "--after ../next.a ../next.b").unwrap();
-    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
-}
-
-#[test]
-fn operator_does_not_leave_a_proposal_that_a_faulty_one_can_complete() {
-    let guide = set_up_operators();
-    propose_version(&guide, "first", "--start-in 2h");
-    propose_version(&guide, "shared", "--start-in 3h");
-    propose_version(&guide, "later", "--start-in 4h --abandon ../shared");
-    propose_version(&guide, "next", "--start-in 5h --abandon ../first");
-    for (group, name) in [("a", "next"), ("b", "shared"), ("c", "shared"), ("c", "later")] {
-        sign_proposal(&guide, group, name, "").unwrap();
-    }
-    for name in ["shared", "later"] {
-        let options = format!("--after ../next.a ../{name}.c --rival ../{name}");
-        let error = sign_proposal(&guide, "b", "next", &options).unwrap_err();
-        assert!(error.contains("needs the signatures"), "{error}");
-    }
-}
-
-/// Group a signs `first`. Group c and b's successor d sign `next`, which abandons `abandoned`.
-fn set_up_handover(abandoned: &str) -> Guide {
-    let guide = set_up_operators();
-    propose_version(&guide, "first", "--start-in 2h");
-    propose_version(&guide, "rival", "--start-in 3h");
-    sign_proposal(&guide, "a", "first", "").unwrap();
-    create_successor(&guide, "b", "d");
-    let options =
-        format!("../d/keys/public.toml --replace-group b --start-in 4h --abandon ../{abandoned}");
-    propose_version(&guide, "next", &options);
-    for party in ["c", "d"] {
-        sign_proposal(&guide, party, "next", "").unwrap();
-    }
-    guide
-}
-
-#[test]
-fn after_option_needs_the_signature_of_a_replaced_group_and_not_its_successor() {
-    let guide = set_up_handover("rival");
-    let options = "../d/keys/public.toml --replace-group b --start-in 5h --abandon ../next";
-    propose_version(&guide, "later", options);
-    sign_proposal(&guide, "d", "later", "").unwrap();
-    for options in ["--after ../next.c ../next.d", "--after ../next.c ../later.d --rival ../later"]
-    {
-        let error = sign_proposal(&guide, "a", "next", options).unwrap_err();
-        assert!(error.contains("successor's does not count"), "{error}");
-    }
-    sign_proposal(&guide, "b", "rival", "").unwrap();
-    sign_proposal(&guide, "a", "next", "--after ../next.c ../rival.b --rival ../rival").unwrap();
-    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
-}
-
-#[test]
-fn handover_abandons_a_half_signed_proposal() {
-    let guide = set_up_handover("first");
-    sign_proposal(&guide, "a", "next", "").unwrap();
-    assert_eq!(assemble_history(&guide, "next").get_latest().version, 3);
-}
-
-#[test]
-#[should_panic(expected = "successor's does not count")]
-fn operators_that_have_signed_different_proposals_replace_a_lost_group() {
-    let guide = set_up_handover("rival");
-    sign_proposal(&guide, "c", "rival", "").unwrap();
-    sign_proposal(&guide, "a", "next", "--after ../next.c ../next.d").unwrap();
-}
-
-/// Creates the keys of `successor` for `group`, with the group's history and without its records.
-fn create_successor(guide: &Guide, group: &str, successor: &str) {
-    let script = format!(
-        "cp -r ../{group} ../{successor}; cd ../{successor}; rm -rf keys/signed-v1; sodalis keys rotate --all --operator"
-    );
-    guide.try_script(group, &script, &[]).unwrap();
-}
-
-#[test]
-fn after_option_needs_the_successor_of_a_handover_that_the_group_has_signed() {
-    let guide = set_up_operators();
-    create_successor(&guide, "b", "d");
-    let handover = "../d/keys/public.toml --replace-group b";
-    propose_version(&guide, "first", &format!("{handover} --start-in 2h"));
-    propose_version(&guide, "rival", "--start-in 3h");
-    propose_version(&guide, "next", "--start-in 4h --abandon ../rival");
-    for (party, name) in [("a", "first"), ("b", "next"), ("c", "next")] {
-        sign_proposal(&guide, party, name, "").unwrap();
-    }
-    // Group c could complete the handover without b.
-    let error = sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap_err();
-    assert!(error.contains("group b is invalid"), "{error}");
-    propose_version(&guide, "other", &format!("{handover} --start-in 5h"));
-    sign_proposal(&guide, "d", "other", "").unwrap();
-    sign_proposal(&guide, "a", "next", "--after ../other.d ../next.c --rival ../other").unwrap();
-}
-
-#[test]
-fn after_option_does_not_count_the_replaced_group_of_an_earlier_base_version() {
-    let guide = set_up_operators();
-    create_successor(&guide, "b", "d");
-    let options = "../d/keys/public.toml --replace-group b --start-in 2h";
-    let fingerprint = propose_version(&guide, "handover", options);
-    for party in ["a", "c", "d"] {
-        sign_proposal(&guide, party, "handover", "").unwrap();
-    }
-    assemble_history(&guide, "handover");
-    let install =
-        format!("sodalis consortium install ../handover.toml --fingerprint {fingerprint}");
-    for party in ["a", "b", "c", "d"] {
-        guide.try_script(party, &install, &[]).unwrap();
-    }
-    propose_version(&guide, "first", "--start-in 3h");
-    propose_version(&guide, "rival", "--start-in 4h");
-    propose_version(&guide, "next", "--start-in 5h --base-version 1 --abandon ../rival");
-    for (party, name) in [("a", "first"), ("d", "first"), ("b", "next"), ("c", "next")] {
-        sign_proposal(&guide, party, name, "").unwrap();
-    }
-    let error = sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap_err();
-    assert!(error.contains("group b is invalid"), "{error}");
-}
-
-#[test]
-fn after_option_needs_the_file_of_a_proposal_that_was_signed_without_a_copy() {
-    let guide = set_up_operators();
-    let first = propose_version(&guide, "first", "--start-in 2h");
-    propose_version(&guide, "rival", "--start-in 3h");
-    propose_version(&guide, "next", "--start-in 4h --abandon ../rival");
-    for (group, name) in [("a", "first"), ("b", "next"), ("c", "next")] {
-        sign_proposal(&guide, group, name, "").unwrap();
-    }
-    let copy_path = format!("keys/signed-v1/{first}.toml");
-    for script in [format!("rm {copy_path}"), format!("cp ../rival {copy_path}")] {
-        guide.try_script("a", &script, &[]).unwrap();
-        let error = sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap_err();
-        assert!(error.contains(&copy_path), "{error}");
-    }
-    guide.try_script("a", &format!("cp ../first {copy_path}"), &[]).unwrap();
-    sign_proposal(&guide, "a", "next", "--after ../next.b ../next.c").unwrap();
-}
-
-/// A known issue: the two handovers have only the faulty group a in common.
-#[test]
-#[should_panic(expected = "the history has forked")]
-fn groups_that_each_sign_the_handover_of_the_other_do_not_fork_the_history() {
-    let guide = set_up_operators();
-    let histories = [["b", "d", "c"], ["c", "e", "b"]].map(|[group, successor, remaining]| {
-        create_successor(&guide, group, successor);
-        let name = format!("without-{group}");
-        let options = format!("../{successor}/keys/public.toml --replace-group {group}");
-        propose_version(&guide, &name, &format!("{options} --start-in 2h"));
-        for party in ["a", successor, remaining] {
-            sign_proposal(&guide, party, &name, "").unwrap();
-        }
-        guide.try_script("a", "rm -r keys/signed-v1", &[]).unwrap();
-        assemble_history(&guide, &name)
-    });
-    histories[0].check_consistency(&histories[1]).expect("the history has forked");
-}
-
-/// Lets the operators sign the proposal of `arguments`, and installs it for them and member `m1`.
+/// Records the proposal of `arguments` as the groups would, and installs the history everywhere.
 fn agree_on_version(guide: &Guide, arguments: &str) {
-    let run_command = |party, arguments: &str| {
-        guide.try_script(party, &format!("sodalis consortium {arguments}"), &[]).unwrap()
-    };
-    let output = run_command("a", &format!("propose {arguments} --output ../proposal"));
-    for group in ["a", "b", "c"] {
-        run_command(group, &format!("sign ../proposal --output ../{group}.signature"));
+    sign_offline(guide, arguments).unwrap();
+    todo!()
+}
+
+#[test]
+fn later_version_cannot_be_assembled_as_a_file() {
+    let guide = set_up_operators();
+    sign_offline(&guide, "--start-in 2h").unwrap();
+    let command = "sodalis consortium assemble ../proposal ../?.signature --output ../history";
+    let error = guide.try_script("a", command, &[]).unwrap_err();
+    assert!(error.contains("sodalis consortium submit"), "{error}");
+    assert!(!guide.get_path("history").exists());
+}
+
+#[test]
+fn operator_signs_neither_a_foreign_key_nor_a_retired_one_for_its_group() {
+    let guide = set_up_operators();
+    for options in ["", "--authority", "--operator"] {
+        let script = format!("rm -rf keys; cp -r ../c/keys .; sodalis keys rotate {options}");
+        guide.try_script("impostor", &script, &[]).unwrap();
+        let error = sign_offline(&guide, "../impostor/keys/public.toml").unwrap_err();
+        assert!(error.contains("gives group c a signing key or authority"), "{error}");
     }
-    run_command("a", "assemble ../proposal ../?.signature --output ../history");
-    let fingerprint = output.split_whitespace().last().unwrap();
-    for party in ["a", "b", "c", "m1"] {
-        run_command(party, &format!("install ../history --fingerprint {fingerprint}"));
+    guide.try_script("c", "sodalis keys rotate", &[]).unwrap();
+    agree_on_version(&guide, "../c/keys/public.toml");
+    let error = sign_offline(&guide, "../exchange/c.public.toml").unwrap_err();
+    assert!(error.contains("gives group c a signing key or authority"), "{error}");
+}
+
+#[test]
+fn rotation_gives_each_process_only_the_keys_of_its_role() {
+    let guide = set_up_operators();
+    for (party, issue_option, expected_files) in [
+        ("a", "", "signing-1.key signing-2.key tls.key tls.pem"),
+        ("m1", "--collector", "tls.key tls.pem"),
+    ] {
+        let script = format!(
+            "sodalis keys issue process {issue_option} --output issued; \
+             sodalis keys rotate --all --issue issued >/dev/null; cd issued; echo *"
+        );
+        assert_eq!(guide.try_script(party, &script, &[]).unwrap().trim(), expected_files);
+        let credentials = Credentials::load_directory(&guide.get_path(party).join("issued"));
+        assert_eq!(credentials.unwrap().parse_name().unwrap().as_str(), "process");
+    }
+}
+
+#[test]
+fn commands_name_the_cause_of_a_wrong_argument() {
+    let guide = set_up_operators();
+    for (arguments, cause) in [
+        ("propose --remove-group b --output proposal", "--replace-group b --remove-group d"),
+        ("propose --remove-group d --output proposal", "has no group d"),
+        ("propose --replace-group c --output proposal", "needs its own signing_key"),
+        ("propose --remove m9 --output proposal", "m9 is not a member"),
+        ("review 5be107c4", "all 64 digits of its fingerprint"),
+    ] {
+        let error =
+            guide.try_script("a", &format!("sodalis consortium {arguments}"), &[]).unwrap_err();
+        assert!(error.contains(cause), "{error}");
     }
 }
 

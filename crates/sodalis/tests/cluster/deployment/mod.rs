@@ -1,5 +1,6 @@
 //! Four operators and their members follow the deployment guide, each in its own directory.
 
+mod changes;
 mod commands;
 mod guide;
 
@@ -22,7 +23,6 @@ use sodalis_sketch::LayoutParameters;
 use crate::support::{acquire_cluster_permit, create_command, list_prefixes, wait_until};
 
 const AGREE: &str = "Agree on a configuration";
-const CHANGE: &str = "Change the configuration";
 const CHANGE_NODES: &str = "Change a group's nodes";
 const CREATE_MEMBER_KEYS: (&str, usize) = ("Create the member's keys", 0);
 const INSTALL: (&str, usize) = ("Install the configuration", 0);
@@ -67,7 +67,9 @@ impl Deployment {
         variables: &[(&str, &str)],
     ) -> String {
         let hosts = [1, 2, 3].map(|number| self.guide.get_host(operator.machine_base + number));
+        let node = format!("{}2", operator.group);
         let own = [
+            ("NODE", &*node),
             ("GROUP", operator.group),
             ("HOST1", &hosts[0]),
             ("HOST2", &hosts[1]),
@@ -81,14 +83,8 @@ impl Deployment {
         self.members.push(member.to_owned());
     }
 
-    /// Proposes with `block`, signs, assembles and installs. Returns the version's first epoch.
-    fn agree_on_version(
-        &mut self,
-        block: (&'static str, usize),
-        party: &str,
-        start_in: &str,
-    ) -> Epoch {
-        self.run_as_operator(self.operators[0], block, &[("PARTY", party), ("START_IN", start_in)]);
+    fn agree_on_first_version(&mut self) {
+        self.run_as_operator(self.operators[0], (AGREE, 0), &[("START_IN", "4s")]);
         let outputs =
             self.operators.map(|operator| self.run_as_operator(operator, (AGREE, 1), &[]));
         let fingerprint = outputs[2].split_whitespace().last().unwrap();
@@ -96,17 +92,6 @@ impl Deployment {
         let parties = self.operators.iter().map(|operator| operator.directory);
         for party in parties.chain(self.members.iter().map(String::as_str)) {
             self.guide.run_block(party, INSTALL, &[("FINGERPRINT", fingerprint)]);
-        }
-        self.read_consortium().get_latest().first_epoch
-    }
-
-    fn install_on_node(&mut self, operator: Operator) {
-        self.run_as_operator(operator, (CHANGE, 1), &[("NODE", &format!("{}2", operator.group))]);
-    }
-
-    fn approve_at_gateways(&mut self) {
-        for member in &self.members {
-            self.guide.run_block(member, ("Keep it running", 0), &[]);
         }
     }
 
@@ -180,10 +165,11 @@ impl Deployment {
 
     /// Returns the first epoch from `epoch` on in which all members report the scanner.
     fn wait_for_all_members(&self, mut epoch: Epoch) -> Epoch {
+        let history = self.read_consortium();
         wait_until("all members contribute", || {
             let result = self.wait_for_result(epoch);
             epoch = epoch + 1;
-            (result.contributors.len() == self.members.len()
+            (result.contributors.len() == history.get_configuration(result.epoch).members.len()
                 && list_prefixes(&result) == ["11.1.2.0/24"])
             .then_some(result.epoch)
         })
@@ -207,11 +193,18 @@ impl Deployment {
             format!("{SETTINGS}[layout]\n{layout}"),
         )
         .unwrap();
-        deployment.agree_on_version((AGREE, 0), "", "4s");
+        deployment.agree_on_first_version();
         for operator in operators {
             (1..=3).for_each(|number| deployment.start_node(operator, number));
         }
         members.into_iter().for_each(|member| deployment.start_gateway(member));
+        for operator in operators {
+            let node = format!("{}1", operator.group);
+            wait_until("the group is initialized", || {
+                let block = ("Set up a node", 1);
+                deployment.guide.try_block(operator.directory, block, &[("NODE", &node)]).ok()
+            });
+        }
         deployment
     }
 
@@ -220,18 +213,6 @@ impl Deployment {
             let status = self.guide.try_block("m2", SHOW_STATUS, &[]).ok();
             status.filter(|status| status.contains(expected))
         })
-    }
-
-    /// The first attempt is installed too late.
-    fn add_member(&mut self) {
-        self.create_member("m6");
-        self.agree_on_version((CHANGE, 0), "m6", "0s");
-        self.install_on_node(self.operators[0]);
-        self.wait_for_status("group a: refusing configuration version 2");
-        let first_epoch = self.agree_on_version((CHANGE, 0), "m6", "8s");
-        self.operators.into_iter().for_each(|operator| self.install_on_node(operator));
-        self.start_gateway("m6");
-        self.wait_for_all_members(first_epoch);
     }
 
     /// A member's administration machine has neither the data directory nor the later versions.
@@ -256,33 +237,6 @@ impl Deployment {
         self.run_as_operator(operator, (CHANGE_NODES, 0), &[]);
         self.guide.stop_service("first/a1", Signal::SIGTERM);
         self.run_as_operator(operator, (CHANGE_NODES, 1), &[]);
-    }
-
-    /// Rotates the signing key of group b, in place of a distant version, and restarts its nodes
-    /// with their new certificates.
-    fn rotate_key(&mut self) {
-        let operator = self.operators[1];
-        self.agree_on_version((CHANGE, 0), "b", "200d");
-        self.install_on_node(operator);
-        let status = self.wait_for_status("missing at: none");
-        assert!(status.contains("version 4 is pending"), "{status}");
-        self.run_as_operator(operator, ("Rotate a key", 0), &[("NODES", "b1 b2 b3")]);
-        let first_epoch = self.agree_on_version((CHANGE, 0), "b", "10s");
-        self.install_on_node(operator);
-        wait_until("a gateway refuses the unapproved key", || {
-            let metrics = self.wait_for_gateway_text("m1", "/metrics");
-            metrics.contains("sodalis_refused_configuration_version 5").then_some(())
-        });
-        let status = self.wait_for_status("missing at: member m1, member m2");
-        assert!(status.contains("0 members have version 5, so every epoch"), "{status}");
-        self.approve_at_gateways();
-        for number in 1..=3 {
-            let directory = format!("second/b{number}");
-            self.guide.stop_service(&directory, Signal::SIGTERM);
-            self.guide.start_service("aggregator", &directory);
-            self.guide.wait_for_text((operator.machine_base + number, 7401), "/healthz", None);
-        }
-        self.wait_for_all_members(first_epoch + 1);
     }
 
     /// Stops all nodes of group c. Results, the status and backups do not need them.
@@ -310,22 +264,6 @@ impl Deployment {
         wait_until("every group is healthy", || {
             (!self.wait_for_status("the spare is").contains("not healthy")).then_some(())
         });
-    }
-
-    fn replace_group(&mut self) {
-        (1..=3).for_each(|number| {
-            self.guide.stop_service(&format!("third/c{number}"), Signal::SIGKILL)
-        });
-        let successor = Operator { directory: "fifth", group: "c", machine_base: 50 };
-        self.operators[2] = successor;
-        self.run_as_operator(successor, ("Create keys", 0), &[]);
-        let fingerprint = self.read_consortium().get_latest().compute_hash().to_string();
-        self.run_as_operator(successor, INSTALL, &[("FINGERPRINT", &fingerprint)]);
-        let first_epoch = self.agree_on_version(("Replace a lost group", 0), "", "8s");
-        self.install_on_node(self.operators[0]);
-        self.approve_at_gateways();
-        (1..=3).for_each(|number| self.start_node(successor, number));
-        self.wait_for_all_members(first_epoch);
     }
 
     fn verify_ledger(&self) {
@@ -357,7 +295,18 @@ impl Deployment {
 }
 
 #[test]
+fn guide_deploys_a_consortium_and_records_changes_without_losing_an_epoch() {
+    follow_guide(false);
+}
+
+#[test]
+#[ignore = "extended: waits four times for 160 s, until recorded versions start"]
 fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
+    follow_guide(true);
+}
+
+/// Without `waits_for_versions`, the test ends before the set of operators changes.
+fn follow_guide(waits_for_versions: bool) {
     let _permit = acquire_cluster_permit();
     let mut deployment = Deployment::start_processes();
     let first_epoch =
@@ -370,8 +319,28 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
     deployment.add_member();
     deployment.back_up_with_outdated_history(&first_version);
     deployment.replace_node();
-    deployment.rotate_key();
+    deployment.change_setting();
+    deployment.rotate_keys();
+    if waits_for_versions {
+        deployment.wait_for_latest_version();
+    }
     deployment.maintain_group();
+    deployment.remove_group();
+    if waits_for_versions {
+        deployment.wait_for_latest_version();
+        deployment.kill_group(deployment.operators[3]);
+    }
+    deployment.add_group();
+    if waits_for_versions {
+        deployment.start_new_group(deployment.operators[3]);
+    }
+    deployment.replace_group();
+    if waits_for_versions {
+        deployment.start_new_group(deployment.operators[2]);
+        // Results now need both new operators.
+        deployment.kill_group(deployment.operators[1]);
+    }
+    deployment.wait_for_all_members(deployment.get_current_epoch());
     for epoch in (first_epoch.0..deployment.get_current_epoch().0).map(Epoch) {
         let result = deployment.wait_for_result(epoch);
         assert_eq!(result.status, Status::Published, "epoch {epoch}: {:?}", result.reason);
@@ -382,7 +351,6 @@ fn guide_deploys_and_changes_a_consortium_without_losing_an_epoch() {
         );
     }
 
-    deployment.replace_group();
     deployment.verify_ledger();
     let mut command = create_command("allowlist add 11.0.0.1 --reason peer --config");
     command.arg(deployment.guide.get_path("m1/gateway/gateway.toml"));

@@ -1,0 +1,146 @@
+//! Where a `consortium` command finds the history and the proposals: at the groups, or in files.
+
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use sodalis_host::{parse_file, read_toml_file};
+use sodalis_protocol::config::{Proposal, SubmitProposal};
+use sodalis_protocol::{Configuration, Consortium, Digest, Party};
+
+use crate::administration::connection::Connection;
+use crate::administration::differences::print_differences;
+use crate::administration::pool::{fetch_proposals, find_missing_approvals, print_progress};
+use crate::administration::proposal::check_proposal;
+use crate::administration::signatures::SignatureFile;
+
+pub enum Session {
+    Online(Connection),
+    /// There is no history before version 1.
+    Offline(Option<Consortium>),
+}
+
+impl Session {
+    pub async fn connect_to_groups(config_path: &Path) -> anyhow::Result<Self> {
+        let mut connection = Connection::open_with_config(config_path)?;
+        connection.fetch_versions().await?;
+        Ok(Self::Online(connection))
+    }
+
+    pub fn read_history(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self::Offline(path.exists().then(|| parse_file(path, str::parse)).transpose()?))
+    }
+
+    pub fn get_history(&self) -> Option<&Consortium> {
+        match self {
+            Self::Online(connection) => Some(&connection.consortium),
+            Self::Offline(history) => history.as_ref(),
+        }
+    }
+
+    pub fn get_connection(&self) -> anyhow::Result<&Connection> {
+        match self {
+            Self::Online(connection) => Ok(connection),
+            Self::Offline(_) => bail!("this command needs --config FILE"),
+        }
+    }
+
+    /// Like [`Self::find_proposal`], and prints what the proposal changes.
+    pub async fn review_proposal(
+        &self,
+        reference: &str,
+    ) -> anyhow::Result<(Proposal, Option<&Configuration>)> {
+        let (proposal, parent) = self.find_proposal(reference).await?;
+        print_differences(&proposal.configuration, parent)?;
+        Ok((proposal, parent))
+    }
+
+    /// Returns the valid proposal with the fingerprint or path `reference`, and its parent. The
+    /// ledger may have recorded it already.
+    pub async fn find_proposal(
+        &self,
+        reference: &str,
+    ) -> anyhow::Result<(Proposal, Option<&Configuration>)> {
+        let proposal =
+            match reference.parse() {
+                Ok(fingerprint) => self.fetch_proposal(fingerprint).await?,
+                Err(_) => Proposal::new(read_toml_file(Path::new(reference)).context(
+                    "expected the file of a proposal, or all 64 digits of its fingerprint",
+                )?),
+            };
+        let version = proposal.configuration.version;
+        let find_version = |version| self.get_history()?.find_version(version);
+        ensure!(
+            find_version(version)
+                .is_none_or(|recorded| recorded.compute_hash() == proposal.compute_fingerprint()),
+            "another proposal has become version {version}; propose the changes again"
+        );
+        let parent = find_version(version.saturating_sub(1));
+        ensure!(
+            parent.is_some() || version <= 1,
+            "the history lacks version {}, which the proposal changes; get it with `sodalis consortium export`",
+            version - 1
+        );
+        check_proposal(&proposal, parent)?;
+        Ok((proposal, parent))
+    }
+
+    async fn fetch_proposal(&self, fingerprint: Digest) -> anyhow::Result<Proposal> {
+        let connection = self.get_connection()?;
+        if let Some(recorded) = connection
+            .consortium
+            .list_effective_versions()
+            .find(|it| it.compute_hash() == fingerprint)
+        {
+            return Ok(Proposal::new(recorded.clone()));
+        }
+        let proposals = fetch_proposals(connection).await;
+        let found = proposals.iter().find(|it| it.compute_fingerprint() == fingerprint);
+        found.map(|it| Proposal::clone(it)).with_context(|| {
+            format!("no reachable group has the proposal {fingerprint}; `sodalis status` lists the pending ones")
+        })
+    }
+
+    /// Adds `proposal` with `signatures` to the pool of this operator's group.
+    pub async fn submit_proposal(
+        &self,
+        mut proposal: Proposal,
+        signatures: &[SignatureFile],
+        ignores_approvals: bool,
+    ) -> anyhow::Result<()> {
+        let connection = self.get_connection()?;
+        let Party::Group(group) = connection.transport.get_identity().party else {
+            bail!("this command needs the configuration file of an aggregator node");
+        };
+        let parent = connection.consortium.get_latest();
+        if proposal.configuration.version <= parent.version {
+            println!("the ledger has recorded it already");
+            return Ok(());
+        }
+        let mut has_current_signer = false;
+        for signature in signatures {
+            has_current_signer |= !signature.add_to_proposal(&mut proposal, parent)?.is_new;
+        }
+        if has_current_signer && !ignores_approvals {
+            check_approvals(connection, &proposal.configuration).await?;
+        }
+        let request = SubmitProposal(proposal);
+        connection.call_group(group, &request).await?;
+        print_progress(connection, &request.0).await;
+        Ok(())
+    }
+}
+
+async fn check_approvals(connection: &Connection, proposed: &Configuration) -> anyhow::Result<()> {
+    let parent = connection.consortium.get_latest();
+    let Some(missing) = find_missing_approvals(connection, proposed, parent).await else {
+        return Ok(());
+    };
+    let approval_count = proposed.members.len() - missing.len();
+    ensure!(
+        approval_count >= proposed.min_contributors,
+        "only {approval_count} members have approved the new operator, so every epoch would be \
+         withheld; wait for at least {}, or pass --ignore-approvals to `sign` or `submit`",
+        proposed.min_contributors
+    );
+    Ok(())
+}
