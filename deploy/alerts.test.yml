@@ -29,7 +29,7 @@ tests:
       - { series: sodalis_collector_records_without_interval_total, values: 0x10 }
       - { series: sodalis_gateway_clock_skew_seconds, values: 0.1x10 }
       - { series: sodalis_certificate_expiry_timestamp_seconds, values: 9000000x10 }
-      - { series: sodalis_refused_configuration_version, values: 0x10 }
+      - { series: 'sodalis_gateway_problem{kind="operator_unapproved"}', values: 0x10 }
       - { series: sodalis_group_live_nodes, values: 3x10 }
       - { series: sodalis_group_nodes, values: 3x10 }
       - { series: sodalis_node_is_slow, values: 0x10 }
@@ -65,7 +65,7 @@ tests:
       - { series: sodalis_collector_records_without_interval_total, values: 0+1x10 }
       - { series: sodalis_gateway_clock_skew_seconds, values: -0.6x10 }
       - { series: sodalis_certificate_expiry_timestamp_seconds, values: 86400x10 }
-      - { series: sodalis_refused_configuration_version, values: 2x10 }
+      - { series: 'sodalis_gateway_problem{kind="operator_unapproved"}', values: 1x10 }
       - { series: sodalis_group_live_nodes, values: 1x10 }
       - { series: sodalis_group_nodes, values: 3x10 }
       - { series: sodalis_node_is_slow, values: 1x10 }

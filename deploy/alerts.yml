@@ -134,11 +134,10 @@ groups:
         expr: sodalis_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations: { summary: "The certificate expires within 30 days" }
-      - alert: SodalisConfigurationRefused
-        expr: sodalis_refused_configuration_version > 0
-        for: 5m
+      - alert: SodalisOperatorUnapproved
+        expr: sodalis_gateway_problem{kind="operator_unapproved"} == 1
         labels: { severity: warning }
-        annotations: { summary: "Version {{ $value }} needs approval, or was refused; see the log" }
+        annotations: { summary: "A group has a new operator, which this member has not approved" }
       - alert: SodalisMostNodesDown
         expr: >
           2 * sodalis_group_live_nodes <= sodalis_group_nodes

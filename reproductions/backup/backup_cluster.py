@@ -185,26 +185,6 @@ class Cluster:
         if backup_directory:
             shutil.copytree(backup_directory, self.get_data_directory(name))
 
-    def sign_version(self, settings, start_in):
-        """Signs a version with the TOML `settings`, and replaces the cluster's consortium.toml."""
-        directory = Path(tempfile.mkdtemp(dir=self.root))
-        history_options = ["--consortium", self.root / "consortium.toml"]
-        (directory / "settings.toml").write_text(settings)
-
-        def run_step(*arguments):
-            require_success(run_sodalis("consortium", *arguments, *history_options, binary=self.binary, cwd=directory))
-
-        run_step("propose", "--settings", "settings.toml", "--start-in", start_in, "--output", "proposal.toml")
-        configuration = tomllib.loads((self.root / "consortium.toml").read_text())["versions"][-1]["configuration"]
-        for group in "abc":
-            key_directory = shutil.copytree(self.get_directory(f"{group}1") / "keys", directory / f"{group}-keys")
-            fields = {"format": 1, **configuration["groups"][group]}
-            lines = [f"{key} = {json.dumps(value)}\n" for key, value in fields.items()]
-            (key_directory / "public.toml").write_text("".join(lines) + f'[party]\ngroup = "{group}"\n')
-            run_step("sign", "proposal.toml", "--keys", key_directory, "--output", group)
-        run_step("assemble", "proposal.toml", *"abc", "--output", "consortium.toml")
-        os.replace(directory / "consortium.toml", self.root / "consortium.toml")
-
     def stop_all(self):
         self.is_stopped.set()
         self.stop_processes(list(self.processes), signal.SIGKILL)

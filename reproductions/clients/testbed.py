@@ -233,36 +233,6 @@ class Cluster:
         history = tomllib.loads((self.directory / "cluster" / "consortium.toml").read_text())
         return [version["configuration"] for version in history["versions"]]
 
-    def write_public_file(self, path, group, extra_networks=()):
-        values = {"format": 1, **self.list_configurations()[0]["groups"][group]}
-        values["networks"] += extra_networks
-        lines = [f"{key} = {json.dumps(value)}" for key, value in values.items()]
-        path.write_text("\n".join([*lines, "[party]", f'group = "{group}"', ""]))
-
-    def install_version(self, start_in, *propose_arguments):
-        """Proposes, signs and assembles the next configuration version, and gives it to every process."""
-        root = self.directory / "cluster"
-        work_directory = Path(tempfile.mkdtemp(dir=self.directory))
-
-        def run_command(*arguments):
-            command = [BINARY, "consortium", "--consortium", root / "consortium.toml", *arguments]
-            process = subprocess.run(command, cwd=work_directory, check=False, capture_output=True, text=True)
-            if process.returncode != 0:
-                raise SetupError(f"consortium {arguments[0]} failed: {process.stderr}")
-            return process.stdout + process.stderr
-
-        output = run_command("propose", *propose_arguments, "--start-in", start_in, "--output", "proposal.toml")
-        for group in "abc":
-            # An operator's key directory has public.toml, which `cluster up` does not write.
-            key_directory = self.directory / f"keys-{group}"
-            if not key_directory.exists():
-                shutil.copytree(root / f"aggregators/{group}1/keys", key_directory)
-                self.write_public_file(key_directory / "public.toml", group)
-            run_command("sign", "proposal.toml", "--keys", key_directory, "--output", group)
-        run_command("assemble", "proposal.toml", "a", "b", "c", "--output", "consortium.toml")
-        (work_directory / "consortium.toml").rename(root / "consortium.toml")
-        return output
-
     def wait_for_result(self, epoch):
         return wait_until(lambda: self.gateways[0].get_json(f"/v1/epochs/{epoch}"), 60, f"the result of epoch {epoch}")
 

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 import traceback
 import urllib.error
 import urllib.request
@@ -23,6 +24,8 @@ IS_CONTROL = "--control" in sys.argv
 # Reduces the CPU time of an epoch. FULL_LAYOUT=1 selects the default layout.
 SMALL_LAYOUT = "" if os.environ.get("FULL_LAYOUT") else 'layout.ipv4_scope = "45.0.0.0/8"\nlayout.ipv4_row_capacity = 4096\nlayout.ipv6_row_capacity = 512\n'
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+# The ledger records a version only this long before its start.
+MAX_START_SECONDS = 160
 START_TIME = time.monotonic()
 
 
@@ -193,20 +196,34 @@ class Consortium:
         )
 
     def sign_version(self, *arguments, settings=None, start_in=10):
-        """Proposes, signs and assembles a version, and installs it for the operators. Returns its first epoch."""
+        """Proposes, signs and submits a version, and installs it for the operators. Returns its first epoch."""
         proposal, history = self.exchange / "proposal.toml", self.exchange / "consortium.toml"
         if settings is not None:
             (self.exchange / "settings.toml").write_text(settings)
             arguments = (*arguments, "--settings", self.exchange / "settings.toml")
-        self.proposal_text = self.run_command("a", "consortium", "propose", *arguments, "--start-in", f"{start_in}s", "--output", proposal).stdout
+        self.proposal_text = self.run_command("a", "consortium", "propose", *arguments, "--start-in", f"{min(start_in, MAX_START_SECONDS)}s", "--output", proposal).stdout
         self.fingerprint = re.search(r"^fingerprint (\w+)", self.proposal_text, re.MULTILINE).group(1)
         signatures = [self.exchange / f"{group}.signature" for group in "abc"]
         for party, signature in zip(self.operators.values(), signatures):
             self.run_command(party, "consortium", "sign", proposal, "--output", signature)
-        self.run_command("a", "consortium", "assemble", proposal, *signatures, "--output", history)
+        first_epoch = int(re.search(r"from epoch (\d+)", self.proposal_text).group(1))
+        # Releases up to 0.3.0 assemble every version, and later ones only the first.
+        if "at the earliest" not in self.proposal_text:
+            self.run_command("a", "consortium", "assemble", proposal, *signatures, "--output", history)
+        else:
+            node = next(node for node in self.nodes.values() if node.is_healthy())
+            self.run_command(node.party, "consortium", "submit", proposal, *signatures, "--ignore-approvals", "--config", node.config_path)
+            first_epoch = wait_until(lambda: self.export_version(node), 60, "record of the version")
         for party in self.operators.values():
             self.install_history(party)
-        return int(re.search(r"from epoch (\d+)", self.proposal_text).group(1))
+        return first_epoch
+
+    def export_version(self, node):
+        """Exports the history, and returns the first epoch of the last proposal if it is recorded."""
+        path = self.exchange / "consortium.toml"
+        self.fingerprint = self.run_command(node.party, "consortium", "export", "--output", path, "--config", node.config_path).stdout.split()[-1]
+        latest = tomllib.loads(path.read_text())["versions"][-1]["configuration"]
+        return self.proposal_text.startswith(f"version {latest['version']},") and latest["first_epoch"]
 
     def install_history(self, party):
         self.run_command(party, "consortium", "install", self.exchange / "consortium.toml", "--fingerprint", self.fingerprint)

@@ -1,14 +1,9 @@
 """A process that loses its disk falls back to its outdated consortium.toml, with which it cannot refill."""
 
-import re
 import shutil
 import time
 
 from consortium_harness import IS_CONTROL, log, poll_until, run_scenario, wait_until
-
-
-def wait_for_version(consortium, version):
-    wait_until(lambda: all(process.get_version() == version for process in consortium.processes), 20, f"version {version} at every process")
 
 
 def run_disk_loss(consortium):
@@ -17,28 +12,15 @@ def run_disk_loss(consortium):
     group_a = [consortium.nodes[f"a{index}"] for index in (1, 2, 3)]
     node, gateway = group_a[2], consortium.gateways["m6"]
 
-    # Version 2 adds group a's authority. Each operator copies it to one endpoint, and every member installs it.
+    # Version 2 adds group a's authority. Nobody installs it.
     consortium.run_command("a", "keys", "rotate", "--authority")
     first_epoch = consortium.sign_version(consortium.get_public_path("a"), start_in=7)
-    for group in "abc":
-        consortium.copy_history(consortium.nodes[f"{group}1"])
-    consortium.distribute_to_members()
     consortium.sleep_until_epoch(first_epoch)
     for renewed_node in group_a:
         consortium.issue_keys(renewed_node)
         renewed_node.restart_process()
         wait_until(renewed_node.is_healthy, 30, f"health of {renewed_node.name} with its renewed certificate")
 
-    # Version 3 rotates group b's key, and every member installs it. Version 4 cancels it, and needs no installation.
-    consortium.run_command("b", "keys", "rotate")
-    cancelled_epoch = consortium.sign_version(consortium.get_public_path("b"), start_in=12)
-    consortium.copy_history(group_a[0])
-    consortium.distribute_to_members()
-    wait_for_version(consortium, 3)
-    consortium.sign_version(settings="detection.scan_min_probes = 6\n", start_in=7)
-    consortium.copy_history(group_a[0])
-    wait_for_version(consortium, 4)
-    consortium.sleep_until_epoch(cancelled_epoch + 1)
     consortium.wait_for_publication()
 
     for process in (node, gateway):
@@ -50,7 +32,7 @@ def run_disk_loss(consortium):
     time.sleep(1)
     poll_until(lambda: node.is_healthy() and gateway.is_healthy(), 15)
     log("a3:", node.read_log_tail())
-    log("m6:", gateway.send_request("/healthz"), re.findall("refusing configuration.*", gateway.read_log())[-1:])
+    log("m6:", gateway.send_request("/healthz"))
     is_node_healthy, is_gateway_healthy = node.is_healthy(), gateway.is_healthy()
     return not (is_node_healthy and is_gateway_healthy), f"the node has refilled: {is_node_healthy}; the gateway has refilled: {is_gateway_healthy}"
 

@@ -1,11 +1,11 @@
-//! The round in which a configuration version is announced and starts while disks are full.
+//! The round in which a configuration version is recorded and starts while disks are full.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use toml::Table;
 
@@ -13,8 +13,11 @@ use super::machine::run_command;
 use super::rounds::{Driver, create_faults};
 use crate::history::{Event, FaultKind};
 
-/// The time from the proposal until the version starts, besides two epochs.
-const VERSION_LEAD_MS: u64 = 8000;
+/// The time for the operators' commands and the version's record, besides two epochs.
+const RECORD_DELAY_MS: u64 = 20_000;
+/// The longer of these two lies between a version's record and its start.
+const MIN_WINDOW_MS: u64 = 160_000;
+const MIN_WINDOW_EPOCH_COUNT: u64 = 16;
 const HISTORY_FILE_NAME: &str = "consortium.toml";
 
 /// Runs the commands of all operators.
@@ -25,29 +28,43 @@ pub struct Operators {
 }
 
 impl Operators {
-    /// Replaces the history that all processes read. The new version changes no setting.
-    fn publish_version(&self, groups: &[&str], lead_ms: u64) -> Result<()> {
-        let text = fs::read_to_string(self.cluster_directory.join(HISTORY_FILE_NAME))?;
-        let history: Table = text.parse()?;
-        self.run_subcommand(&format!("propose --start-in {}s --output proposal", lead_ms / 1000))?;
-        for group in groups {
-            let keys = format!("aggregators/{group}1/keys");
-            let public_keys = &history["versions"][0]["configuration"]["groups"][group];
-            write_public_file(&self.cluster_directory.join(&keys), group, public_keys)?;
-            self.run_subcommand(&format!(
-                "sign proposal --keys {keys} --output {group}.signature"
-            ))?;
-        }
-        let signatures = groups.join(".signature ");
-        self.run_subcommand(&format!("assemble proposal {signatures}.signature --output next"))?;
-        let get_path = |name| self.cluster_directory.join(name);
-        Ok(fs::rename(get_path("next"), get_path(HISTORY_FILE_NAME))?)
+    fn read_first_version(&self) -> Result<toml::Value> {
+        let history: Table =
+            fs::read_to_string(self.cluster_directory.join(HISTORY_FILE_NAME))?.parse()?;
+        Ok(history["versions"][0]["configuration"].clone())
     }
 
-    fn run_subcommand(&self, arguments: &str) -> Result<()> {
-        let mut command = Command::new(fs::canonicalize(&self.binary)?);
-        command.current_dir(&self.cluster_directory).arg("consortium");
-        run_command(command.args(arguments.split(' ')))
+    /// Returns the first epoch of the newest version, and exports the history to the file `history`.
+    fn export_history(&self, node: &str) -> Result<u64> {
+        self.run_on_node(node, "export --output history")?;
+        let history: Table = fs::read_to_string(self.cluster_directory.join("history"))?.parse()?;
+        let latest = history["versions"].as_array().and_then(|versions| versions.last());
+        Ok(latest.context("the history is empty")?["configuration"]["first_epoch"]
+            .clone()
+            .try_into()?)
+    }
+
+    /// Submits a fully signed proposal, which changes no setting, to the group of `node`.
+    fn submit_proposal(&self, groups: &[&str], node: &str) -> Result<()> {
+        let first_version = self.read_first_version()?;
+        self.run_on_node(node, "propose --output proposal")?;
+        for group in groups {
+            let keys = format!("aggregators/{group}1/keys");
+            let public_keys = &first_version["groups"][group];
+            write_public_file(&self.cluster_directory.join(&keys), group, public_keys)?;
+            self.run_on_node(
+                node,
+                &format!("sign proposal --keys {keys} --output {group}.signature"),
+            )?;
+        }
+        self.run_on_node(node, &format!("submit proposal {}.signature", groups.join(".signature ")))
+    }
+
+    fn run_on_node(&self, node: &str, arguments: &str) -> Result<()> {
+        let mut command = Command::new("ip");
+        command.args(["netns", "exec", node]).arg(fs::canonicalize(&self.binary)?);
+        command.args(["consortium", "--config", &format!("aggregators/{node}/config.toml")]);
+        run_command(command.args(arguments.split(' ')).current_dir(&self.cluster_directory))
     }
 }
 
@@ -62,16 +79,24 @@ impl Driver {
         let gateways = self.list_indices(None);
         let mut indices = self.choose_nodes(groups);
         indices.extend(gateways.choose(&mut self.random));
-        let start_ms = self.recorder.get_time_ms();
-        let lead_ms = VERSION_LEAD_MS + 2 * self.epoch_ms;
-        let repair_ms = start_ms + lead_ms + 5 * self.epoch_ms;
+        let intact_index = groups[0].iter().find(|index| !indices.contains(index));
+        let node = self.processes[*intact_index.context("group a has only one node")?]
+            .process
+            .name
+            .clone();
+        let (start_ms, epoch_ms) = (self.recorder.get_time_ms(), self.epoch_ms);
+        let window_ms = MIN_WINDOW_MS.max(MIN_WINDOW_EPOCH_COUNT * epoch_ms);
+        let repair_ms = start_ms + RECORD_DELAY_MS + window_ms + 7 * epoch_ms;
         let faults = create_faults(indices, &[FaultKind::FullDisk], start_ms..repair_ms);
         let (operators, recorder) = (self.operators.clone(), self.recorder.clone());
-        let (epoch_ms, group_names) = (self.epoch_ms, self.group_names.clone());
+        let group_names = self.group_names.clone();
         let publisher = thread::spawn(move || {
             recorder.sleep_until(start_ms + 1000);
-            operators.publish_version(&group_names, lead_ms)?;
-            if recorder.get_time_ms() + lead_ms + 2 * epoch_ms < repair_ms {
+            operators.submit_proposal(&group_names, &node)?;
+            recorder.sleep_until(repair_ms - epoch_ms);
+            let version_start_ms = operators.export_history(&node)? * epoch_ms;
+            ensure!(version_start_ms > start_ms, "the ledger has not recorded the signed proposal");
+            if version_start_ms + 2 * epoch_ms < repair_ms {
                 return Ok(());
             }
             let cause = "the disks were repaired before the version's first result".into();

@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use GroupId::{A, B, C, D};
 use sodalis_protocol::config::{
-    MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, Proposal, ProposalPool, SignedConfiguration,
-    select_valid_proposals,
+    Approvals, MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, Operator, Proposal, ProposalPool,
+    SignedConfiguration, select_valid_proposals,
 };
+use sodalis_protocol::ledger::{Outcome, UnsignedEntry};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{
-    Configuration, Digest, Epoch, GroupId, GroupSet, Party, PerGroup, SigningKey,
+    Configuration, Consortium, Digest, Epoch, GroupId, GroupSet, Party, PerGroup, SigningKey,
 };
+
+type Change = fn(&mut Configuration);
 
 const EPOCH: Epoch = Epoch(TestConsortium::FIRST_EPOCH.0 + 100);
 
@@ -77,7 +80,7 @@ fn proposal_needs_three_current_operators() {
 #[test]
 fn three_operators_cannot_change_the_fourth_group() {
     let parent = create_parent(GroupSet::FOUR);
-    let changes: [fn(&mut Configuration); 5] = [
+    let changes: [Change; 5] = [
         |it| it.groups[D].operator_key = Some(create_key(10).get_public_key()),
         |it| it.groups[D].signing_key = create_key(10).get_public_key(),
         |it| it.groups[D].authorities.push("foreign".to_owned()),
@@ -106,7 +109,7 @@ fn signing_key_signs_no_proposal_once_its_group_has_an_operator_key() {
 
 #[test]
 fn new_operator_signs_in_addition_to_three_current_ones() {
-    let add_group: fn(&mut Configuration) = |it| set_keys(it, D, 10);
+    let add_group: Change = |it| set_keys(it, D, 10);
     for (groups, change, third_signer) in [
         (GroupSet::THREE, add_group, C),
         (GroupSet::THREE, replace_operator, C),
@@ -133,7 +136,6 @@ fn three_operators_remove_the_fourth_group() {
 
 #[test]
 fn proposal_with_invalid_contents_is_refused() {
-    type Change = fn(&mut Configuration);
     let parent = create_parent(GroupSet::THREE);
     let cases: [(Change, &str); 10] = [
         (|it| it.previous_hash = Digest::default(), "previous_hash"),
@@ -226,4 +228,61 @@ fn response_of_a_faulty_group_yields_only_a_bounded_number_of_valid_proposals() 
         (1..100).map(|offset| create_proposal(&parent, &[D], |it| it.first_epoch = EPOCH + offset));
     let response = Vec::from_iter([forged].into_iter().chain(valid).map(Arc::new));
     assert_eq!(select_valid_proposals(response.clone(), &parent), response[1..MAX_PROPOSAL_COUNT]);
+}
+
+/// Returns a history in which a rotates its keys, c gets a successor, and that successor rotates.
+fn create_history_with_successor() -> Consortium {
+    let mut keys = TestConsortium::with_groups(GroupSet::FOUR, 5, |_| {});
+    let steps: [(Change, &[u8]); 3] = [
+        (|it| set_keys(it, A, 20), &[]),
+        (replace_operator, &[20, 10]),
+        (|it| set_keys(it, C, 30), &[10]),
+    ];
+    for (index, (change, key_seeds)) in (0..).zip(steps) {
+        let signers: &[_] = if index == 0 { &[A, B, D] } else { &[B, D] };
+        let mut proposal = create_proposal(keys.consortium.get_latest(), signers, change);
+        key_seeds.iter().for_each(|&seed| proposal.sign(&create_key(seed)));
+        let entry = UnsignedEntry::new(
+            EPOCH + index,
+            Digest::default(),
+            Outcome::Failed,
+            Some(proposal.into()),
+        );
+        let entry = keys.sign_entry(entry);
+        Arc::make_mut(&mut keys.consortium).apply_entry(&entry).unwrap();
+    }
+    Arc::unwrap_or_clone(keys.consortium)
+}
+
+#[test]
+fn approval_covers_the_later_keys_of_an_operator_and_not_its_successor() {
+    let history = create_history_with_successor();
+    let get_version = |version| history.find_version(version).unwrap();
+    let list_unapproved = |approvals: &Approvals| {
+        [1, 2, 3, 4].map(|version| {
+            let unapproved = approvals.list_unapproved(&history, get_version(version));
+            Vec::from_iter(
+                unapproved.into_iter().map(|(group, introduction)| (group, introduction.version)),
+            )
+        })
+    };
+    let list_covered = |approvals: &Approvals| {
+        [(A, 20), (C, 20), (C, 10), (C, 30)].map(|(group, seed)| {
+            approvals.covers_authority(&history, group, &format!("authority {seed}"))
+        })
+    };
+    let mut approvals = Approvals::from_version(get_version(1), None);
+    // An approval holds only for the group that it names.
+    approvals.0.insert(Operator { group: D, key: create_key(10).get_public_key() });
+    assert_eq!(list_unapproved(&approvals), [vec![], vec![], vec![(C, 3)], vec![(C, 3)]]);
+    assert_eq!(list_covered(&approvals), [true, false, false, false]);
+
+    let successor = Approvals::from_version(get_version(3), Some(get_version(2)));
+    approvals.0.extend(&successor.0);
+    assert!(list_unapproved(&approvals).iter().all(Vec::is_empty));
+    assert_eq!(list_covered(&approvals), [true, false, true, true]);
+
+    let all = Approvals::from_history(&history);
+    assert_eq!(all.select_pending(&history, get_version(2).first_epoch), successor);
+    assert_eq!(all.select_pending(&history, get_version(3).first_epoch), Approvals::default());
 }

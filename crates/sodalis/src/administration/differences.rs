@@ -3,17 +3,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
+use sodalis_protocol::config::Proposal;
 use sodalis_protocol::{Configuration, Digest, Party};
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
 
+pub fn print_proposal(proposal: &Proposal, parent: Option<&Configuration>) -> anyhow::Result<()> {
+    print_differences(&proposal.configuration, parent, true)
+}
+
+pub fn print_version(version: &Configuration, known: Option<&Configuration>) -> anyhow::Result<()> {
+    print_differences(version, known, false)
+}
+
 /// Prints the start of `version`, each value that differs from `parent`, and its fingerprint.
-pub fn print_differences(
+fn print_differences(
     version: &Configuration,
     parent: Option<&Configuration>,
+    is_proposal: bool,
 ) -> anyhow::Result<()> {
-    println!("version {}, from {}", version.version, describe_start(version));
+    let suffix = if is_proposal && parent.is_some() { " at the earliest" } else { "" };
+    println!("version {}, from {}{suffix}", version.version, describe_start(version));
     let new_values = flatten_table(Table::try_from(version)?)?;
     let old_values = flatten_table(parent.map(Table::try_from).transpose()?.unwrap_or_default())?;
     for key in old_values.keys().chain(new_values.keys()).collect::<BTreeSet<_>>() {

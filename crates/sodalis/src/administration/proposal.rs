@@ -51,8 +51,11 @@ impl Changes {
     pub fn create_proposal(&self, parent: Option<&Configuration>) -> anyhow::Result<Proposal> {
         let settings = self.settings.as_deref().map(read_settings_file).transpose()?;
         let changed = apply_settings(&self.change_parties(parent)?, settings.unwrap_or_default())?;
-        let start_millis =
-            u64::try_from(Timestamp::now().checked_add(self.start_in)?.as_millisecond())?;
+        // No recorded version starts sooner.
+        let window_millis =
+            parent.map_or(0, |it| it.timing.get_window_length() * it.timing.get_epoch_millis());
+        let start_in = self.start_in.max(Duration::from_millis(window_millis));
+        let start_millis = u64::try_from(Timestamp::now().checked_add(start_in)?.as_millisecond())?;
         let start_epoch = start_millis.checked_div(changed.timing.get_epoch_millis()).unwrap_or(0);
         let (first_epoch, replaced_group) = (Epoch(start_epoch) + 1, self.replace_group);
         let proposal = Proposal::new(Configuration { first_epoch, replaced_group, ..changed });

@@ -12,7 +12,7 @@ use sodalis_protocol::{Consortium, Digest, Party};
 
 use self::session::Session;
 use crate::administration::connection::ConnectionArguments;
-use crate::administration::differences::print_differences;
+use crate::administration::differences::{print_proposal, print_version};
 use crate::administration::keys::KeyDirectory;
 use crate::administration::proposal::Changes;
 use crate::administration::signatures::{SignatureFile, assemble_first_version, check_own_keys};
@@ -131,7 +131,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Propose { changes, sign, output } => {
             let parent = session.get_history().map(Consortium::get_latest);
             let proposal = changes.create_proposal(parent)?;
-            print_differences(&proposal.configuration, parent)?;
+            print_proposal(&proposal, parent)?;
             if let Some(path) = output {
                 return write_toml_file(&path, &proposal.configuration);
             }
@@ -231,7 +231,7 @@ fn install_history(
             check_own_keys(version, installed, &own)?;
         }
     }
-    print_differences(latest, installed)?;
+    print_version(latest, installed)?;
     write_private_file(destination, &approved.encode_file(), IfExists::Replace)
 }
 

@@ -8,7 +8,7 @@ use sodalis_protocol::config::{Proposal, SubmitProposal};
 use sodalis_protocol::{Configuration, Consortium, Digest, Party};
 
 use crate::administration::connection::Connection;
-use crate::administration::differences::print_differences;
+use crate::administration::differences::print_proposal;
 use crate::administration::pool::{fetch_proposals, find_missing_approvals, print_progress};
 use crate::administration::proposal::check_proposal;
 use crate::administration::signatures::SignatureFile;
@@ -50,7 +50,7 @@ impl Session {
         reference: &str,
     ) -> anyhow::Result<(Proposal, Option<&Configuration>)> {
         let (proposal, parent) = self.find_proposal(reference).await?;
-        print_differences(&proposal.configuration, parent)?;
+        print_proposal(&proposal, parent)?;
         Ok((proposal, parent))
     }
 

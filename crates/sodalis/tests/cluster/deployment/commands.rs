@@ -1,14 +1,21 @@
 //! Commands that need no running process.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_ledger::{Ledger, Participant};
+use sodalis_collector::ApprovalFollower;
+use sodalis_host::{parse_file, read_toml_file};
+use sodalis_ledger::{Ledger, Participant, read_keyring};
 use sodalis_net::tls::{Credentials, ServerLimits, TlsTransport, TrustStore};
-use sodalis_net::{Caller, Client, Peer, Router};
+use sodalis_net::{CallError, Caller, Client, Peer, Router};
+use sodalis_protocol::config::{Proposal, Signer};
+use sodalis_protocol::ledger::{EntryApproval, Outcome, UnsignedEntry};
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Consortium, Digest, GroupId, GroupSet, Party};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::{Guide, INSTALL};
@@ -59,10 +66,43 @@ fn sign_offline(guide: &Guide, arguments: &str) -> Result<(), String> {
     })
 }
 
-/// Records the proposal of `arguments` as the groups would, and installs the history everywhere.
-fn agree_on_version(guide: &Guide, arguments: &str) {
+/// Records the proposal of `arguments` as the groups would, and returns the extended history.
+fn record_version(guide: &Guide, arguments: &str) -> Consortium {
     sign_offline(guide, arguments).unwrap();
-    todo!()
+    let mut history: Consortium =
+        parse_file(&guide.get_path("a/consortium.toml"), str::parse).unwrap();
+    let mut proposal = Proposal::new(read_toml_file(&guide.get_path("proposal")).unwrap());
+    for Signer { group, key, .. } in proposal.list_signers(history.get_latest()) {
+        let file: toml::Table =
+            read_toml_file(&guide.get_path(&format!("{group}.signature"))).unwrap();
+        proposal.signatures.insert(key, file["signature"].clone().try_into().unwrap());
+    }
+    let epoch = history.get_latest().first_epoch;
+    let manifest = TestConsortium { consortium: history.clone().into() }.create_manifest(epoch);
+    let entry = UnsignedEntry::new(
+        epoch,
+        Digest::default(),
+        Outcome::Withheld { manifest },
+        Some(proposal.into()),
+    );
+    let sign_entry = |group| {
+        let keyring = read_keyring(&guide.get_path(&format!("{group}/keys"))).unwrap();
+        let approval = EntryApproval { epoch, group, entry_hash: entry.hash };
+        (group, keyring.sign_statement(approval, &history).unwrap().signature)
+    };
+    let signatures = GroupSet::THREE.into_iter().map(sign_entry).collect();
+    history.apply_entry(&entry.into_entry(signatures, Vec::new())).unwrap();
+    history
+}
+
+fn agree_on_version(guide: &Guide, arguments: &str) {
+    let history = record_version(guide, arguments);
+    fs::write(guide.get_path("history"), history.encode_file()).unwrap();
+    let fingerprint = history.get_latest().compute_hash();
+    for party in ["a", "b", "c", "m1"] {
+        let command = format!("sodalis consortium install ../history --fingerprint {fingerprint}");
+        guide.try_script(party, &command, &[]).unwrap();
+    }
 }
 
 #[test]
@@ -236,6 +276,56 @@ impl Rpc for GetCaller {
     type Response = (Party, String);
 }
 
+/// Returns the identity that `server` sees in a call from `client`.
+async fn identify_client(
+    server: Arc<TlsTransport>,
+    client: Arc<TlsTransport>,
+) -> Result<(Party, String), CallError> {
+    let party = server.get_identity().party.clone();
+    let mut router = Router::new(party.clone());
+    router.add_route(&(), async |(), caller: Caller, GetCaller| {
+        Ok((caller.party, caller.name.to_string()))
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { party, address: listener.local_addr().unwrap().to_string() };
+    let client = Client::new(client);
+    tokio::select! {
+        never = server.serve_router(listener, router, ServerLimits::default()) => match never {},
+        response = client.call_rpc(&peer, &GetCaller, Duration::from_secs(60)) => response,
+    }
+}
+
+#[tokio::test]
+async fn member_process_trusts_a_recorded_authority_in_its_name_only_if_it_is_its_own() {
+    let guide = set_up_operators();
+    for (party, script) in [
+        ("m1", "sodalis keys rotate --authority --issue gateway/keys; rm keys/authority-1.key"),
+        ("impostor", "mkdir keys; cp ../m1/keys/public.toml keys; sodalis keys rotate --authority"),
+    ] {
+        let script = format!("{script}; sodalis keys issue edge1 --collector --output edge1");
+        guide.try_script(party, &script, &[]).unwrap();
+    }
+    let history =
+        watch::channel(Arc::new(record_version(&guide, "../impostor/keys/public.toml"))).1;
+    let open_transport =
+        |path| TlsTransport::open_with_keys(&guide.get_path(path), history.clone(), None).unwrap();
+    let gateway = open_transport("m1/gateway/keys");
+    identify_client(gateway.clone(), open_transport("impostor/edge1")).await.unwrap();
+
+    let [installed, keys] = ["m1/consortium.toml", "m1/gateway/keys"].map(|it| guide.get_path(it));
+    ApprovalFollower::restrict_transport(&gateway, history.clone(), &installed, &keys).unwrap();
+    for (path, is_trusted) in [("m1/edge1", true), ("impostor/edge1", false)] {
+        assert_eq!(
+            identify_client(gateway.clone(), open_transport(path)).await.is_ok(),
+            is_trusted
+        );
+        assert_eq!(
+            identify_client(open_transport(path), gateway.clone()).await.is_ok(),
+            is_trusted
+        );
+    }
+}
+
 /// Every role loads its key directory in this way when it starts.
 #[tokio::test]
 async fn key_directory_is_accepted_before_and_after_the_change_of_its_authority() {
@@ -257,20 +347,7 @@ async fn key_directory_is_accepted_before_and_after_the_change_of_its_authority(
             let trust = TrustStore::new(authorities.clone()).unwrap();
             TlsTransport::new(&credentials.unwrap(), trust, None).unwrap()
         });
-        let mut router = Router::new(parties[0].1.clone());
-        router.add_route(&(), async |(), caller: Caller, GetCaller| {
-            Ok((caller.party, caller.name.to_string()))
-        });
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let peer = Peer {
-            party: parties[0].1.clone(),
-            address: listener.local_addr().unwrap().to_string(),
-        };
-        let client = Client::new(client);
-        let caller = tokio::select! {
-            never = server.serve_router(listener, router, ServerLimits::default()) => match never {},
-            response = client.call_rpc(&peer, &GetCaller, Duration::from_secs(60)) => response.unwrap(),
-        };
+        let caller = identify_client(server, client).await.unwrap();
         assert_eq!(caller, (parties[1].1.clone(), "process".to_owned()));
     }
 }
