@@ -252,9 +252,11 @@ def sign_version(cluster, settings, start_seconds, *arguments):
     text = run_command("propose", *arguments, "--settings=settings.toml", f"--start-in={start_seconds}s", "--output=proposal.toml")
     for group in "abc":
         run_command("sign", "proposal.toml", f"--keys={create_operator_keys(cluster, group)}", f"--output={group}.signature")
-    run_command("assemble", "proposal.toml", *(f"{g}.signature" for g in "abc"), "--output=pending.toml")
-    (cluster.root / "pending.toml").rename(cluster.root / "consortium.toml")
-    return int(re.search(r"from epoch (\d+)", text)[1])
+    config = f"--config={cluster.get_group('a')[0].directory / 'config.toml'}"
+    run_command("submit", "proposal.toml", *(f"{g}.signature" for g in "abc"), config)
+    while run_command("export", "--output=consortium.toml", config).split(",")[0] != text.split(",")[0]:
+        time.sleep(1)
+    return tomllib.loads((cluster.root / "consortium.toml").read_text())["versions"][-1]["configuration"]["first_epoch"]
 
 
 def install_version(cluster, processes):
@@ -270,16 +272,14 @@ def create_version(cluster):
     )
     first_epoch = sign_version(cluster, settings, cluster.epoch_seconds + 2)
     cluster.record("version", first_epoch=first_epoch, settings=settings)
+    sleep_until(cluster.get_close(first_epoch - 4))
     return first_epoch
 
 
 def change_version_with_node_faults(cluster):
     first_epoch = create_version(cluster)
     calls = list_node_faults(cluster, ("kill", "empty", "old", "pause", *["cut"] * cluster.isolated), 12)
-    faulty_nodes = [call[2] for call in calls]
     delays = (0, 0.5, max(0, cluster.get_close(first_epoch - 1) - time.time()))
-    healthy_nodes = [[n for n in cluster.get_group(g) if n not in faulty_nodes] for g in "abc"]
-    install_version(cluster, map(random.choice, healthy_nodes))
     gateway, kind = random.choice(cluster.gateways[1:]), random.choice(("kill", "pause"))
     calls.append((restart_process, cluster, gateway, kind, random.uniform(0, 10)))
     run_threads((*call, random.choice(delays)) for call in calls)
@@ -288,7 +288,6 @@ def change_version_with_node_faults(cluster):
 
 def change_version_with_outage(cluster):
     first_epoch = create_version(cluster)
-    install_version(cluster, (random.choice(cluster.get_group(group)) for group in "abc"))
     sleep_until(cluster.get_close(first_epoch - random.choice((1, 2, 3))) - 0.5)
     random.choice((restart_majorities, kill_everything, roll_back_group))(cluster)
     sleep_until(cluster.get_close(first_epoch))

@@ -59,13 +59,16 @@ const CHECK_DEPLOYMENT: &str = r#"
     done
     sodalis sample 10.{0..255}.{12,63,111,203}.0/24 --keys m1/keys |
         grep -F -f - m1/gateway/gateway.toml
-    sodalis consortium --consortium version-1.toml assemble proposal.toml ./*.signature \
-        --output assembled.toml
     fingerprint=$(sodalis consortium --consortium version-1.toml compare proposal.toml | tail -n 1)
-    sodalis consortium install assembled.toml --keys a/keys --fingerprint "${fingerprint#* }"
+    grep -F "${fingerprint#* }" a.signature
+    installed=$(sodalis keys fingerprint --keys a/keys | tail -n 1)
+    cp version-1.toml own.toml
+    sodalis consortium --consortium own.toml install consortium.toml --keys a/keys \
+        --fingerprint "${installed##* }"
+    sodalis consortium review proposal.toml | grep '^  ' >expected-differences
     sodalis consortium propose ./*/keys/public.toml --settings settings.toml --start-in 96h \
-        --output next.toml >differences
-    sodalis consortium sign next.toml --keys a/keys --output next-signature
+        --consortium version-1.toml --output next.toml | grep '^  ' | diff - expected-differences
+    sodalis consortium sign next.toml --consortium version-1.toml --keys a/keys --output next-signature
 "#;
 
 #[test]
@@ -92,10 +95,6 @@ fn commands_read_the_fixture_of_every_release() {
             for expected in ["node of group a", "gateway of member m1", "collector of member m1"] {
                 assert_contains(&output, expected);
             }
-            // The public files and settings equal version 2: only its successor's heading and
-            // fingerprint are printed.
-            let differences = fs::read_to_string(path.join("differences")).unwrap();
-            assert_eq!(differences.lines().count(), 2, "{differences}");
         }
     }
 }
