@@ -10,7 +10,7 @@ use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::liveness::LivenessView;
-use sodalis_protocol::{Consortium, Keyring, Party};
+use sodalis_protocol::{Keyring, Party};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 

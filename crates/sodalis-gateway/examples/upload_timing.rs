@@ -204,7 +204,7 @@ async fn start_gateway(
         configuration.timing.epoch_seconds = recorder.arguments.epoch_seconds;
     });
     let (host, consortium) =
-        (SystemHost::open_directory(directory)?, watch::channel(keys.consortium).1);
+        (SystemHost::open_directory(directory)?, watch::Sender::new(keys.consortium));
     let member = TestConsortium::get_member_name(0);
     let party = Party::Member(member.clone());
     let parameters = GatewayParameters {
@@ -220,7 +220,7 @@ async fn start_gateway(
     let addresses = AddressPlan::new(0);
     let parameters = IntakeParameters {
         host: host.clone(),
-        consortium,
+        consortium: consortium.subscribe(),
         member: MemberSettings {
             address_space: addresses.get_address_space(),
             unused_space: addresses.get_unused_space(),

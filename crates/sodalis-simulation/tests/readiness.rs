@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rayon::prelude::*;
-use sodalis_protocol::epoch::EPOCH_WINDOW;
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
@@ -276,7 +275,7 @@ fn group_that_missed_more_than_a_window_of_epochs_rejoins() {
         let cluster = start_small_cluster(&world);
         cluster.wait_for_result(FIRST_EPOCH).await;
         world.list_machines().iter().for_each(|machine| machine.kill_process());
-        sleep(Duration::from_secs(10 * (2 * EPOCH_WINDOW + 10))).await;
+        sleep(Duration::from_secs(5_220)).await;
         let first_machines =
             cluster.nodes.a.iter().chain(&cluster.nodes.b).chain(&cluster.gateways);
         first_machines.for_each(Machine::start_process);

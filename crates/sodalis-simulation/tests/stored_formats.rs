@@ -94,7 +94,7 @@ async fn check_receipts(machine: &Arc<Machine>, consortium: Arc<Consortium>, epo
         client: process.create_client(),
         member: machine.identity.name.clone(),
         keyring: watch::channel(TestConsortium::get_keyring(&machine.identity.party)).1,
-        consortium: watch::channel(consortium.clone()).1,
+        consortium: watch::Sender::new(consortium.clone()),
         settings: SubmissionSettings::default(),
         retention: Duration::MAX,
     };

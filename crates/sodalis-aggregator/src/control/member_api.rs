@@ -63,7 +63,7 @@ fn find_epoch_to_announce(
     let has_missed_previous =
         state.is_sealed(epoch.get_previous()?) || unix_millis >= midpoint_millis;
     let is_eligible =
-        configuration.members.contains_key(member) && state.get_window(&consortium).contains(&epoch);
+        configuration.members.contains_key(member) && state.get_window(consortium).contains(&epoch);
     (is_eligible && has_missed_previous && !state.is_expected(epoch, member)).then_some(epoch)
 }
 
@@ -74,7 +74,8 @@ pub async fn announce_member(
 ) -> Result<(), CallError> {
     wait_for_current_time(&context).await?;
     let (state, member) = (context.get_current_state()?, check_member(&context, caller, epoch)?);
-    let is_open = state.get_window(&consortium).contains(&epoch) && !state.is_sealed(epoch);
+    let is_open =
+        state.get_window(&context.get_consortium()).contains(&epoch) && !state.is_sealed(epoch);
     if is_open && !state.is_expected(epoch, &member) {
         context.commit_record(Record::Announce { epoch, member }).await?;
     }
@@ -101,7 +102,7 @@ pub async fn record_abstention(
     }
     let is_new = match state.find_participation(epoch) {
         Some(participation) => !participation.abstained.contains(&member),
-        None => state.get_window(&consortium).contains(&epoch),
+        None => state.get_window(&context.get_consortium()).contains(&epoch),
     };
     if is_new {
         context.commit_record(Record::Abstain { epoch, member }).await?;

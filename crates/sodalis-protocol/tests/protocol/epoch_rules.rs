@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use sodalis_protocol::agreement::Value;
 use sodalis_protocol::epoch::{
-    EPOCH_WINDOW, LocalVote, Record, Roster, RosterNode, Stage, StatementError, StatementStore,
-    TimelineRecorder,
+    LocalVote, Record, Stage, StatementError, StatementStore, TimelineRecorder,
 };
 use sodalis_protocol::ledger::{AbortReason, Status};
 use sodalis_protocol::submission::Verdict;
@@ -66,11 +65,13 @@ fn statement_set_with_another_groups_or_an_altered_statement_is_rejected() {
 
 #[test]
 fn two_groups_fail_a_long_outage_in_few_rounds() {
-    let epoch_count = 2 * EPOCH_WINDOW + 10;
+    let epoch_count = 522;
     let mut groups = [GroupId::A, GroupId::B].map(Group::new);
     let consortium = groups[0].consortium.clone();
     let unix_millis = consortium.get_close_millis(FIRST + (epoch_count - 1)) + 20_000;
-    exchange_statement_sets(&mut groups, 12, unix_millis);
+    let window_count =
+        u64::div_ceil(epoch_count, consortium.get_latest().timing.get_window_length());
+    exchange_statement_sets(&mut groups, 3 * window_count as usize + 1, unix_millis);
     let mut head = consortium.get_genesis();
     for state in groups[0].state.get_final_epochs().values() {
         assert_eq!(state.entry.outcome.get_status(), Status::Failed);
@@ -125,69 +126,6 @@ fn outage_of_one_group_does_not_count_as_overload() {
         assert_eq!(list_evaluated_indexes(&mut groups, 27_000), [1]);
         assert!(groups[0].state.get_open_epochs().values().all(|open| open.vote.is_none()));
     }
-}
-
-#[test]
-fn group_aborts_the_epochs_that_started_before_it_knew_their_version() {
-    for (offset_millis, expected_epochs) in [(-1, vec![]), (0, vec![SECOND]), (9_999, vec![SECOND])]
-    {
-        let mut group = Group::new(GroupId::A);
-        let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
-        let node = RosterNode {
-            name,
-            address,
-            is_voter: true,
-            live_since: Some(FIRST),
-            slow_resource: None,
-        };
-        let roster = Roster::default().create_successor(vec![node], 1, 0);
-        group.state.apply_record(Record::SetRoster { group: GroupId::A, roster });
-        let version = group.consortium.get_latest().create_successor(SECOND);
-        let consortium = Arc::make_mut(&mut group.consortium);
-        consortium.append_version(TestConsortium::sign_configuration(version)).unwrap();
-
-        let start_millis = consortium.get_start_millis(SECOND);
-        group.apply_planned_records(start_millis.strict_add_signed(offset_millis));
-        group.apply_planned_records(start_millis + 11_000);
-        let mut open_epochs = group.state.get_open_epochs().clone();
-        let abort = Some(LocalVote::Abort(AbortReason::LateConfiguration));
-        open_epochs.retain(|_, open| open.vote == abort);
-        assert_eq!(Vec::from_iter(open_epochs.into_keys()), expected_epochs, "{offset_millis} ms");
-    }
-}
-
-#[test]
-fn roster_takes_no_version_while_the_group_has_committed_a_result_without_it() {
-    let mut groups = create_groups::<3>();
-    let group = &mut groups[0];
-    let (name, address) = ("a1".parse().unwrap(), "a1.invalid:7400".to_owned());
-    let node =
-        RosterNode { name, address, is_voter: true, live_since: Some(FIRST), slow_resource: None };
-    let roster = Roster::default().create_successor(vec![node], 1, 0);
-    let keys = TestConsortium::new(20);
-    group.state.apply_record(Record::SetRoster { group: GroupId::A, roster });
-    keys.decide_manifest(&mut group.state, keys.create_manifest(SECOND));
-    group.state.apply_record(Record::Vote { epoch: SECOND, vote: LocalVote::Withhold });
-    let version = group.consortium.get_latest().create_successor(SECOND);
-    let consortium = Arc::make_mut(&mut group.consortium);
-    consortium.append_version(TestConsortium::sign_configuration(version)).unwrap();
-    let unix_millis = consortium.get_close_millis(SECOND) + 20_000;
-
-    group.apply_planned_records(unix_millis);
-    assert_eq!(group.state.get_roster(GroupId::A).get_configuration_version(), 1);
-    let abort = Some(LocalVote::Abort(AbortReason::LateConfiguration));
-    assert_eq!(group.state.get_open_epochs()[&(SECOND + 2)].vote, abort);
-    assert!(
-        group
-            .plan_records(unix_millis, u64::MAX)
-            .iter()
-            .all(|it| !matches!(it, Record::Vote { .. }))
-    );
-
-    // Group b aborts the epoch.
-    groups[1].consortium = groups[0].consortium.clone();
-    exchange_statement_sets(&mut groups[..2], 30, unix_millis);
-    assert_eq!(groups[0].state.get_roster(GroupId::A).get_configuration_version(), 2);
 }
 
 #[test]

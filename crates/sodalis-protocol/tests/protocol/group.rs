@@ -120,7 +120,8 @@ impl Group {
         StatementSigner::default().sign_state(&planner, &keys).unwrap()
     }
 
-    /// Also fetches the missing bodies at once. Returns the encoded size of the records.
+    /// Also fetches the missing bodies at once, and extends the history as a ledger does.
+    /// Returns the encoded size of the records.
     pub fn apply_planned_records(&mut self, unix_millis: u64) -> usize {
         self.leadership_millis += ROUND_MILLIS;
         let planner = self.create_planner(unix_millis, self.leadership_millis);
@@ -132,6 +133,10 @@ impl Group {
         let records = Vec::from_iter(records.chain(bodies));
         let byte_count = encode_value(&records).len();
         records.into_iter().for_each(|record| self.state.apply_record(record));
+        let entries = self.state.get_final_epochs().values().map(|it| &it.entry);
+        for entry in entries.filter(|entry| entry.proposal.is_some()) {
+            Arc::make_mut(&mut self.consortium).apply_entry(entry).unwrap();
+        }
         byte_count
     }
 
@@ -140,9 +145,11 @@ impl Group {
         sender: GroupId,
         statement_set: &StatementSet,
     ) -> Result<(), StatementError> {
-        for certificate in
-            self.store.select_new_certificates(&statement_set.certificates, &self.state)
-        {
+        for certificate in self.store.select_new_certificates(
+            &statement_set.certificates,
+            &self.state,
+            &self.consortium,
+        ) {
             certificate.verify_signatures(&self.consortium)?;
             self.store.insert_certificate(certificate);
         }

@@ -4,7 +4,7 @@ use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::{Record, Roster, RosterNode};
 use sodalis_protocol::ledger::{AbortReason, Status};
 use sodalis_protocol::restart::FenceRecord;
-use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::testing::{TestConsortium, create_roster};
 
 use crate::group::{
     FIRST, Group, ID, create_groups, exchange_statement_sets, exchange_until, finish_first_epoch,
@@ -21,8 +21,8 @@ fn renewed_roster_replaces_the_one_that_a_group_has_lost() {
         live_since: None,
         slow_resource: None,
     };
-    let old_roster = Roster::default().create_successor(vec![node], 1, 1_000);
-    let lost_roster = old_roster.create_successor(old_roster.nodes.clone(), 1, 2_000);
+    let old_roster = Roster::default().create_successor(vec![node], 1_000);
+    let lost_roster = old_roster.create_successor(old_roster.nodes.clone(), 2_000);
     let renewed_roster = old_roster.renew_after_restart(3_000, 3_500).unwrap();
     assert_eq!(renewed_roster.renew_after_restart(3_000, 4_000), None);
     for roster in [lost_roster, renewed_roster.clone()] {
@@ -34,18 +34,34 @@ fn renewed_roster_replaces_the_one_that_a_group_has_lost() {
 }
 
 #[test]
-fn conflict_that_a_faulty_group_reports_changes_no_configuration_version() {
-    let nodes = sodalis_protocol::testing::create_roster(1, &[]).nodes;
-    let create_roster =
-        |version, millis| Roster::default().create_successor(nodes.clone(), version, millis);
-    let renew_roster = |version, millis| {
-        create_roster(2, 1_000).renew_after_conflict(create_roster(version, millis).generation)
-    };
-    assert_eq!(renew_roster(2, 1_000), Some(create_roster(2, 1_001)));
-    assert_eq!(renew_roster(2, 9_000), Some(create_roster(2, 9_001)));
-    for (version, millis) in [(2, 999), (1, 9_000), (3, 9_000), (2, 1 << 45), (2, u64::MAX)] {
-        assert_eq!(renew_roster(version, millis), None, "version={version}, millis={millis}");
+fn conflict_that_a_faulty_group_reports_leaves_room_for_later_rosters() {
+    let consortium = TestConsortium::new(5).consortium;
+    let nodes = create_roster(1, &[]).nodes;
+    let create_at = |millis| Roster::default().create_successor(nodes.clone(), millis);
+    let renew_roster = |generation| create_at(1_000).renew_after_conflict(generation, &consortium);
+    assert_eq!(renew_roster(create_at(1_000).generation), Some(create_at(1_001)));
+    assert_eq!(renew_roster(create_at(9_000).generation), Some(create_at(9_001)));
+    let limit = Roster::get_max_generation(&consortium);
+    for generation in [0, create_at(999).generation, limit - (1 << 45), limit, u64::MAX] {
+        assert_eq!(renew_roster(generation), None, "generation={generation}");
     }
+}
+
+#[test]
+fn new_operator_supersedes_every_roster_of_its_predecessor() {
+    let (mut receiver, mut sender) = (Group::new(GroupId::A), Group::new(GroupId::B));
+    let limit = Roster::get_max_generation(&receiver.consortium);
+    for generation in [limit, limit + 1] {
+        let roster = Roster { generation, ..create_roster(1, &[]) };
+        sender.state.apply_record(Record::SetRoster { group: GroupId::B, roster });
+        let result = receiver.receive_statement_set(GroupId::B, &sender.sign_state());
+        assert_eq!(result.is_ok(), generation == limit);
+    }
+    let version = receiver.consortium.get_latest().create_successor(FIRST + 16);
+    let changed =
+        TestConsortium { consortium: receiver.consortium }.record_version(version).consortium;
+    let renewed = create_roster(3, &[]).renew_after_conflict(limit, &changed).unwrap();
+    assert!((limit + 1..Roster::get_max_generation(&changed)).contains(&renewed.generation));
 }
 
 #[test]

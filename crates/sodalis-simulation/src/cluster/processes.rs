@@ -48,7 +48,7 @@ pub async fn run_node(
             host: process.clone(),
             client: process.create_client(),
             keyring: keyring.subscribe(),
-            consortium: versions.watch_consortium(),
+            consortium: versions.get_history(),
             replica: replica.clone(),
             retention: RETENTION,
         };
@@ -78,7 +78,7 @@ pub async fn run_node(
             sleep(HEALTH_INTERVAL).await;
         }
     };
-    let follow = follow_versions(&process, &versions, node.get_ledger(), &shared);
+    let follow = follow_versions(&process, &versions, &shared);
     tokio::join!(
         found_group,
         report_health,
@@ -97,7 +97,7 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
             client: process.create_client(),
             member: identity.name.clone(),
             keyring: keyring.subscribe(),
-            consortium: versions.watch_consortium(),
+            consortium: versions.get_history(),
             settings: SubmissionSettings::default(),
             retention: RETENTION,
         };
@@ -129,7 +129,7 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
         () = approve_operators(&gateway, versions.watch_consortium()) => {}
         never = submit_reports => match never {},
         () = record_deliveries(&process, gateway.get_ledger(), &shared) => {}
-        () = follow_versions(&process, &versions, gateway.get_ledger(), &shared) => {}
+        () = follow_versions(&process, &versions, &shared) => {}
     }
 }
 
@@ -144,27 +144,22 @@ async fn approve_operators(gateway: &Gateway, mut history: watch::Receiver<Arc<C
 fn open_versions(process: &Arc<Process>, shared: &SharedState) -> VersionStore {
     let identity = &process.machine.identity;
     let installed = Consortium::clone(&shared.get_installed_consortium(&identity.name));
-    VersionStore::open_on_host(process.clone(), identity.party.clone(), installed)
+    VersionStore::open_on_host(process.clone(), installed)
         .expect("all installed histories are consistent")
 }
 
 /// Takes new configuration versions from the groups, and from the machine's installed file.
-async fn follow_versions(
-    process: &Arc<Process>,
-    versions: &VersionStore,
-    ledger: &Ledger,
-    shared: &SharedState,
-) {
+async fn follow_versions(process: &Arc<Process>, versions: &VersionStore, shared: &SharedState) {
     let reload_file = async {
         let mut changes = shared.installed_consortiums.subscribe();
         loop {
             let installed = shared.get_installed_consortium(&process.machine.identity.name);
-            versions.offer_installed(&installed, ledger).await;
+            versions.merge_installed_file(&installed);
             changes.changed().await.expect("the sender is in `shared`");
         }
     };
     let client = process.create_client();
-    tokio::join!(reload_file, versions.follow_groups(&client, ledger));
+    tokio::join!(reload_file, versions.follow_groups(&client));
 }
 
 /// Reads the gateway's ledger from its beginning, as a subscriber of the result stream does.

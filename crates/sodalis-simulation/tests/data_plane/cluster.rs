@@ -133,7 +133,7 @@ impl Cluster {
             host: process.clone(),
             client: Client::new(Arc::new(InterceptedTransport(process.clone(), self.clone()))),
             keyring: watch::channel(TestConsortium::get_keyring(&identity.party)).1,
-            consortium: watch::channel(self.consortium.clone()).1,
+            consortium: watch::Sender::new(self.consortium.clone()),
             replica: ReplicaConfig {
                 party: identity.party,
                 name: identity.name,

@@ -251,7 +251,7 @@ impl Fixture {
             host: Arc::new(GatewayHost { process, compute_runtime }),
             member: identity.name,
             keyring: watch::channel(TestConsortium::get_keyring(&identity.party)).1,
-            consortium: watch::channel(self.keys.consortium.clone()).1,
+            consortium: watch::Sender::new(self.keys.consortium.clone()),
             settings: SubmissionSettings::default(),
             retention: Duration::from_secs(86_400),
         };
@@ -262,7 +262,7 @@ impl Fixture {
     }
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>, group: GroupId) {
-        let consortium = watch::channel(self.keys.consortium.clone()).1;
+        let consortium = watch::Sender::new(self.keys.consortium.clone());
         let ledger = Ledger::open_on_host(process.clone(), consortium).await.unwrap();
         let mut router = process.create_router();
         ledger.add_routes(&mut router);

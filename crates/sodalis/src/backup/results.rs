@@ -5,7 +5,6 @@ use std::io::Read;
 use std::ops::Range;
 
 use sodalis_ledger::{Ledger, compress_body};
-use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::{Consortium, Epoch};
 
 use crate::result_file::ResultReader;
@@ -64,7 +63,7 @@ mod tests {
         }));
         let host = SystemHost::open_directory(directory.path()).unwrap();
         let ledger =
-            Ledger::open_on_host(host, watch::channel(keys.consortium.clone()).1).await.unwrap();
+            Ledger::open_on_host(host, watch::Sender::new(keys.consortium.clone())).await.unwrap();
         let import = async |epochs, is_forged| {
             let query_gateway = |path: &str| {
                 let (after, limit) =

@@ -21,7 +21,7 @@ use crate::administration::group_survey::GroupSurvey;
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
 use crate::backup::records::{copy_records, fetch_unsaved_records};
-use crate::backup::results::{find_first_evaluated_entry, import_results};
+use crate::backup::results::import_results;
 use crate::gateway_client::send_request;
 
 #[derive(clap::Args)]

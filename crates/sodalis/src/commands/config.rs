@@ -69,14 +69,6 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
     };
     let (history, _) = get_history(&connection);
     let latest = history.get_latest();
-    let installed_version = connection.get_histories().installed.get_latest().version;
-    if installed_version < latest.version {
-        eprintln!(
-            "warning: the installed history ends at version {installed_version}; install version \
-             {}, without which an empty data directory may not be refilled",
-            latest.version
-        );
-    }
     println!("{}: a valid {role} of {}", file.display(), connection.transport.get_identity().party);
     println!("configuration version {}, fingerprint {}", latest.version, latest.compute_hash());
     println!(
@@ -86,10 +78,9 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
     Ok(())
 }
 
-/// Returns the longer of the installed and the accepted history, and the current epoch.
+/// Returns the history, and the current epoch.
 fn get_history(connection: &Connection) -> (Arc<Consortium>, Epoch) {
-    let histories = connection.get_histories();
-    let history = histories.find_extension().unwrap_or(&histories.accepted);
+    let history = &connection.consortium;
     (history.clone(), history.get_epoch_at(sodalis_host::get_unix_millis()))
 }
 

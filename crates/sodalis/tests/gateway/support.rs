@@ -205,7 +205,7 @@ impl TestGateway {
         let consortium = watch::Sender::new(keys.consortium.clone());
         let start = start_tasks(
             &config,
-            consortium.subscribe(),
+            consortium.clone(),
             groups,
             stop_millis,
             listener.try_clone().unwrap(),
@@ -424,7 +424,7 @@ impl TestGateway {
 
 async fn start_tasks(
     config: &GatewayConfig,
-    consortium: watch::Receiver<Arc<Consortium>>,
+    consortium: watch::Sender<Arc<Consortium>>,
     groups: Groups,
     stop_millis: Option<u64>,
     listener: std::net::TcpListener,
@@ -463,7 +463,7 @@ async fn start_tasks(
     }
     let parameters = IntakeParameters {
         host: host.clone(),
-        consortium,
+        consortium: consortium.subscribe(),
         member: config.get_member_settings(),
         clock: gateway.create_intake_clock(),
     };

@@ -24,9 +24,7 @@ const MEMBERS: &[&str] = &["m01-c1", "m02"];
 
 /// Each method of a node of group a, with the `CALLERS` that reach its handler.
 const NODE_METHODS: &[(&str, &[&str])] = &[
-    ("consortium.get_next_versions.v1", &CALLERS),
-    ("consortium.get_version_report.v1", &CALLERS),
-    ("consortium.offer_version_proof.v1", &CALLERS),
+    ("consortium.get_next_versions.v2", &CALLERS),
     ("evaluation.deliver.v2", GROUPS),
     ("evaluation.hello.v2", GROUPS),
     ("evaluation.report.v1", OWN_GROUP),

@@ -13,8 +13,8 @@ use sodalis_protocol::GroupId::{A, B, C};
 use sodalis_protocol::agreement::{Instance, Prepare, Subject, Value, ViewStatement};
 use sodalis_protocol::epoch::{EpochStatements, StatementSet};
 use sodalis_protocol::ledger::{
-    AbortReason, Contributors, Decision, Entry, EntryApproval, Manifest, Outcome, Status, Vote,
-    compute_entry_hash,
+    AbortReason, Contributors, Decision, Entry, EntryApproval, Manifest, Outcome, Status,
+    UnsignedEntry, Vote,
 };
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::submission::Verdict;
@@ -54,12 +54,13 @@ fn create_entry(
     outcome: Outcome,
     signers: &[(GroupId, &Signer)],
 ) -> Entry {
-    let hash = compute_entry_hash(epoch, previous_hash, &outcome);
+    let unsigned = UnsignedEntry::new(epoch, previous_hash, outcome, None);
+    let hash = unsigned.hash;
     let sign_entry = |&(group, signer): &(GroupId, &Signer)| {
         (group, signer.sign_statement(EntryApproval { epoch, group, entry_hash: hash }).signature)
     };
     let signatures = signers.iter().map(sign_entry).collect();
-    Entry { epoch, previous_hash, outcome, hash, signatures, votes: Vec::new() }
+    unsigned.into_entry(signatures, Vec::new())
 }
 
 fn create_empty_outcome(cluster: &TestCluster, epoch: Epoch) -> Outcome {
@@ -164,7 +165,8 @@ fn an_altered_vote_yields_one_entry_at_every_node() {
         (other_commit, &[A], AbortReason::Disagreement),
     ] {
         let epoch = stepped.epoch;
-        let entry_hash = compute_entry_hash(epoch, stepped.previous_hash, &Outcome::Failed);
+        let entry_hash =
+            UnsignedEntry::new(epoch, stepped.previous_hash, Outcome::Failed, None).hash;
         group.alter_statements(epoch, move |recipient, statements, signer| {
             if let Some(input) = &mut statements.outcome.input
                 && recipients.contains(&recipient)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sodalis_protocol::agreement::{Instance, Subject, Value};
 use sodalis_protocol::epoch::{LocalVote, Planner, Record, StatementStore, ViewTimers};
-use sodalis_protocol::ledger::{Manifest, Outcome, compute_entry_hash};
+use sodalis_protocol::ledger::{Manifest, Outcome, UnsignedEntry};
 use sodalis_protocol::{Epoch, GroupSet};
 use stateright::Property;
 
@@ -123,8 +123,9 @@ impl ProtocolModel {
                     body_hash,
                 })
             });
-            expected_hash = (expected_hash.zip(outcome))
-                .map(|(previous_hash, outcome)| compute_entry_hash(epoch, previous_hash, &outcome));
+            expected_hash = (expected_hash.zip(outcome)).map(|(previous_hash, outcome)| {
+                UnsignedEntry::new(epoch, previous_hash, outcome, None).hash
+            });
             world.transcript.list_statements(instance).all(|signed| match signed.content {
                 Content::Approval(hash) => Some(hash) == expected_hash,
                 _ => true,
