@@ -3,13 +3,14 @@
 use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_detect::MemberSettings;
 use sodalis_host::Host;
-use sodalis_protocol::SigningKey;
-use sodalis_protocol::ledger::Outcome;
+use sodalis_protocol::config::Approvals;
+use sodalis_protocol::ledger::{Outcome, UnsignedEntry};
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, Party, SigningKey};
 use sodalis_simulation::world::run_simulation;
 use tokio::sync::watch;
 
-use crate::fixture::{FIRST_EPOCH, Fixture};
+use crate::fixture::{FIRST_EPOCH, Fixture, ON_TIME_MILLIS};
 
 /// Starts an intake without a collector, and the health monitor.
 async fn start_monitor(fixture: &Fixture, had_records: bool) -> Intake {
@@ -145,5 +146,54 @@ fn failing_epochs_and_a_stall_are_critical_and_name_the_missing_group() {
         );
         assert_eq!(gateway.check_health(&intake), Err(expected));
         assert!(list_problems(&fixture, &intake).contains(&("group_missing", false)));
+    });
+}
+
+#[test]
+fn gateway_submits_to_a_new_operator_only_after_the_approval() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        let (parent, genesis) =
+            (fixture.keys.consortium.get_latest(), fixture.keys.consortium.get_genesis());
+        let (mut successor, operator_key) =
+            (parent.create_successor(FIRST_EPOCH), SigningKey::from_seed([7; 32]));
+        successor.replaced_group = Some(GroupId::C);
+        successor.groups.c.operator_key = Some(operator_key.get_public_key());
+        successor.groups.c.signing_key =
+            TestConsortium::get_rotated_key(&Party::Group(GroupId::C)).get_public_key();
+        let mut approvals = Approvals::from_version(parent, None);
+        approvals.0.extend(Approvals::from_version(&successor, Some(parent)).0);
+        let mut proposal = TestConsortium::sign_proposal(successor);
+        proposal.sign(&operator_key);
+        let entry =
+            UnsignedEntry::new(FIRST_EPOCH, genesis.hash, Outcome::Failed, Some(proposal.into()));
+        let (entry, ledgers) =
+            (fixture.keys.sign_entry(entry), fixture.state.lock().ledgers.clone());
+        for ledger in ledgers {
+            ledger.append_entries(vec![entry.clone()]).await.unwrap();
+        }
+        let find_problem = || {
+            list_problems(&fixture, &intake).into_iter().find(|it| it.0 == "operator_unapproved")
+        };
+
+        let window_length = parent.timing.get_window_length();
+        for epoch in (1..window_length).map(|offset| FIRST_EPOCH + offset) {
+            assert_ne!(find_problem(), Some(("operator_unapproved", true)));
+            fixture.sleep_until(epoch, 2000).await;
+            fixture.assert_uploaded_at(epoch, ON_TIME_MILLIS);
+            assert!(find_problem().is_some());
+            fixture.finalize_epoch(Some(fixture.get_record(epoch).await.submission_id)).await;
+        }
+        let first_epoch = FIRST_EPOCH + window_length;
+        fixture.sleep_until(first_epoch, 5000).await;
+        fixture.assert_abstained_at(first_epoch, 0..100);
+        assert!(fixture.state.lock().shards.iter().all(|shard| shard.request.epoch < first_epoch));
+        assert_eq!(find_problem(), Some(("operator_unapproved", true)));
+
+        fixture.get_gateway().set_approvals(approvals);
+        fixture.sleep_until(first_epoch + 1, 300).await;
+        fixture.assert_uploaded_at(first_epoch + 1, ON_TIME_MILLIS);
+        assert_eq!(find_problem(), None);
     });
 }
