@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::outcome::EncodedOutcome;
+use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
 use crate::config::Proposal;
 use crate::quorum::Quorums;
-use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
 use crate::{
     Consortium, Digest, Epoch, GroupId, Party, Signature, SignatureError, Signed, Statement,
 };
@@ -56,7 +56,8 @@ impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes } = self.clone();
+        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes } =
+            self.clone();
         if proposal.is_none() {
             return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }
                 .serialize(output);
@@ -156,8 +157,12 @@ impl Entry {
     /// Checks everything except the entry's position in the chain.
     pub fn verify_signatures(&self, consortium: &Consortium) -> Result<(), EntryError> {
         let (epoch, status) = (self.epoch, self.outcome.get_status());
-        let unsigned =
-            UnsignedEntry::new(epoch, self.previous_hash, self.outcome.clone(), self.proposal.clone());
+        let unsigned = UnsignedEntry::new(
+            epoch,
+            self.previous_hash,
+            self.outcome.clone(),
+            self.proposal.clone(),
+        );
         if self.hash != unsigned.hash {
             return Err(EntryError::Hash { epoch });
         }
@@ -167,8 +172,7 @@ impl Entry {
             return Err(EntryError::Configuration { epoch, received: manifest.configuration_hash });
         }
         let quorums = consortium.get_configuration(epoch).get_quorums();
-        let (expected, received) =
-            (unsigned.get_signature_count(quorums), self.signatures.len());
+        let (expected, received) = (unsigned.get_signature_count(quorums), self.signatures.len());
         if received != expected {
             return Err(EntryError::SignatureCount { epoch, status, expected, received });
         }
@@ -189,7 +193,8 @@ impl Entry {
 
     fn verify_proposal(&self, consortium: &Consortium) -> Result<(), String> {
         let Some(proposal) = &self.proposal else { return Ok(()) };
-        let parent = consortium.find_base(&proposal.configuration).ok_or("its parent is unknown")?;
+        let parent =
+            consortium.find_base(&proposal.configuration).ok_or("its parent is unknown")?;
         proposal.verify(parent).map_err(|error| error.to_string())
     }
 

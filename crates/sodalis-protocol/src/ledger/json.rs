@@ -63,7 +63,10 @@ pub struct RecordedVersion {
 
 impl RecordedVersion {
     fn from_proposal(proposal: &Proposal) -> Self {
-        Self { version: proposal.configuration.version, fingerprint: proposal.compute_fingerprint() }
+        Self {
+            version: proposal.configuration.version,
+            fingerprint: proposal.compute_fingerprint(),
+        }
     }
 
     fn find_proposal(self, consortium: &Consortium) -> Result<Arc<Proposal>, String> {

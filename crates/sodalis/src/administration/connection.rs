@@ -83,12 +83,14 @@ impl Connection {
     /// Uses the history in the process's data directory, with the recorded versions of its installed one.
     pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
-        let mut consortium = parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
+        let mut consortium =
+            parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
         let data_directory = config_path.with_file_name(config.data_directory);
         let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
         if stored_path.exists() {
-            consortium = (parse_file(&stored_path, str::parse::<Consortium>)?.merge_file(&consortium))
-                .with_context(|| stored_path.display().to_string())?;
+            consortium = (parse_file(&stored_path, str::parse::<Consortium>)?
+                .merge_file(&consortium))
+            .with_context(|| stored_path.display().to_string())?;
         }
         let consortium = Arc::new(consortium);
         let trusted_history = SharedHistory::new(consortium.clone());
@@ -151,14 +153,16 @@ impl Connection {
         request: &impl Rpc<Response = ()>,
     ) -> anyhow::Result<()> {
         let (peer, _) = self.query_group(group).await?;
-        let send_request = || self.client.call_rpc(&peer, request, CALL_TIMEOUT);
-        for _ in 0..RETRY_COUNT {
-            match send_request().await {
+        let mut others = self.list_endpoints(group);
+        others.retain(|other| *other != peer);
+        // The node that answered may be unable to commit, for example with a full disk.
+        for target in std::iter::repeat_n(&peer, RETRY_COUNT).chain(&others) {
+            match self.client.call_rpc(target, request, CALL_TIMEOUT).await {
                 Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
                 result => return Ok(result?),
             }
         }
-        Ok(send_request().await?)
+        Ok(self.client.call_rpc(&peer, request, CALL_TIMEOUT).await?)
     }
 
     /// Returns the first answer from any of the group's endpoints.

@@ -70,8 +70,8 @@ impl Session {
         let version = proposal.configuration.version;
         let find_version = |version| self.get_history()?.find_version(version);
         ensure!(
-            find_version(version)
-                .is_none_or(|recorded| recorded.compute_hash() == proposal.compute_fingerprint()),
+            find_version(version).is_none()
+                || self.find_recorded(proposal.compute_fingerprint()).is_some(),
             "another proposal has become version {version}; propose the changes again"
         );
         let parent = find_version(version.saturating_sub(1));
@@ -84,16 +84,23 @@ impl Session {
         Ok((proposal, parent))
     }
 
+    /// Accepts the fingerprint of a version, and that of the proposal from which it was recorded.
+    fn find_recorded(&self, fingerprint: Digest) -> Option<Proposal> {
+        self.get_history()?.get_versions().iter().find_map(|version| {
+            let proposed = version.find_entry().and_then(|entry| entry.proposal);
+            let candidates =
+                [Some(&version.configuration), proposed.as_ref().map(|it| &it.configuration)];
+            let found =
+                candidates.into_iter().flatten().find(|it| it.compute_hash() == fingerprint);
+            found.cloned().map(Proposal::new)
+        })
+    }
+
     async fn fetch_proposal(&self, fingerprint: Digest) -> anyhow::Result<Proposal> {
-        let connection = self.get_connection()?;
-        if let Some(recorded) = connection
-            .consortium
-            .list_effective_versions()
-            .find(|it| it.compute_hash() == fingerprint)
-        {
-            return Ok(Proposal::new(recorded.clone()));
+        if let Some(recorded) = self.find_recorded(fingerprint) {
+            return Ok(recorded);
         }
-        let proposals = fetch_proposals(connection).await;
+        let proposals = fetch_proposals(self.get_connection()?).await;
         let found = proposals.iter().find(|it| it.compute_fingerprint() == fingerprint);
         found.map(|it| Proposal::clone(it)).with_context(|| {
             format!("no reachable group has the proposal {fingerprint}; `sodalis status` lists the pending ones")
