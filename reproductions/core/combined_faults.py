@@ -4,7 +4,6 @@ import copy
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import subprocess
