@@ -81,7 +81,11 @@ pub fn assemble_first_version(
     let find_signature = |group| Some(files.iter().find(|file| file.group == group)?.signature);
     let signatures = PerGroup::try_from_fn(groups, find_signature)
         .with_context(|| format!("version 1 needs the signatures of groups {groups}"))?;
-    Ok(Consortium::new(vec![SignedConfiguration { signatures: Some(signatures), configuration }])?)
+    Ok(Consortium::new(vec![SignedConfiguration {
+        signatures: Some(signatures),
+        configuration,
+        record: None,
+    }])?)
 }
 
 /// Fails if `version` gives the party of `own` a key that is neither in `own` nor in `known`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sodalis_collector::ApprovalFollower;
 use sodalis_host::{parse_file, read_toml_file};
-use sodalis_ledger::{Ledger, Participant, read_keyring};
+use sodalis_ledger::{Participant, read_keyring};
 use sodalis_net::tls::{Credentials, ServerLimits, TlsTransport, TrustStore};
 use sodalis_net::{CallError, Caller, Client, Peer, Router};
 use sodalis_protocol::config::{Proposal, Signer};
@@ -223,7 +223,6 @@ async fn node_with_an_outdated_file_starts_and_accepts_its_certificate_with_the_
     let node = Participant::open_for_party(&party, &history, &keys, &data, None).unwrap();
     assert!(node.transport.identify_own_certificate().is_err());
 
-    let ledger = Ledger::open_on_host(node.host.clone(), node.get_history()).await.unwrap();
     fs::copy(guide.get_path("history"), history).unwrap();
     tokio::select! {
         never = node.follow_changes() => match never {},
@@ -239,7 +238,6 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
         ["a/consortium.toml", "a/a1/keys", "a/a1/data"].map(|path| guide.get_path(path));
     let party = Party::Group(GroupId::A);
     let node = Participant::open_for_party(&party, &history, &keys, &data, None).unwrap();
-    let ledger = Ledger::open_on_host(node.host.clone(), node.get_history()).await.unwrap();
     // Certificates differ in their expiry, which has whole seconds.
     let issue_certificate = async |name: &str| {
         sleep(Duration::from_millis(1100)).await;
