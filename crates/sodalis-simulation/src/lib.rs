@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use sodalis_protocol::GroupSet;
 
 use crate::cluster::configuration_change::{
-    run_configuration_change, run_refused_version, run_version_faults,
+    run_configuration_change, run_rival_versions, run_version_faults,
 };
 use crate::cluster::faulty_group::run_faulty_group;
 use crate::cluster::group_faults::{
@@ -59,8 +59,8 @@ pub enum Scenario {
     /// One node of each group misses a key rotation or its version, or has a full disk; every epoch
     /// must be complete.
     VersionFaults,
-    /// Nodes lose their disks beside a version that they have refused; every epoch must be complete.
-    RefusedVersion,
+    /// Two groups get rival proposals, and nodes lose their disks; every epoch must be complete.
+    RivalVersions,
     /// Two groups, or some members and a group, lose packets or cannot reach each other; every epoch
     /// must be complete.
     Partitions,
@@ -167,7 +167,7 @@ impl Scenario {
             Self::Starvation => run_starvation(world).await,
             Self::ClocksAhead => run_clocks_ahead(world).await,
             Self::VersionFaults => run_version_faults(world).await,
-            Self::RefusedVersion => run_refused_version(world).await,
+            Self::RivalVersions => run_rival_versions(world).await,
             Self::Partitions => scenarios::run_partitions(world).await,
             Self::GatewayFaults => scenarios::run_gateway_faults(world).await,
             Self::ConfigurationChange => run_configuration_change(world).await,

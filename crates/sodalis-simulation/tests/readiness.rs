@@ -118,23 +118,6 @@ fn gateway_with_a_full_disk_follows_a_version_and_stores_it_later() {
 }
 
 #[test]
-fn node_with_an_empty_disk_withdraws_a_version_that_was_refused() {
-    check_cluster(start_small_cluster, async |cluster| {
-        run_epochs(cluster, 3).await;
-        for node in &cluster.nodes.a {
-            cluster.install_consortium(node, &create_rotation());
-        }
-        // Each in turn, so that one of them leads afterwards.
-        for node in &cluster.nodes.a {
-            Fault::EmptyDisk.inject_into(node, Duration::from_secs(1)).await;
-            cluster.wait_for_group(GroupId::A).await;
-            run_epochs(cluster, 1).await;
-        }
-        FIRST_EPOCH..cluster.get_current_epoch() + 1
-    });
-}
-
-#[test]
 fn node_at_the_address_of_a_dead_one_does_not_answer_for_it() {
     check_cluster(start_small_cluster, async |cluster| {
         let machine = &cluster.nodes.a[0];

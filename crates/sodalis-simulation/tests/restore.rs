@@ -288,7 +288,7 @@ async fn prune_ledger(world: &World, backup: &Backup) -> Backup {
     let machine = world.add_machine(Party::Group(GroupId::C), "c9".parse().unwrap(), |_| async {});
     write_backup(&machine, backup);
     machine.start_process();
-    let consortium = watch::channel(TestConsortium::new(5).consortium).1;
+    let consortium = watch::Sender::new(TestConsortium::new(5).consortium);
     let ledger = Ledger::open_on_host(machine.get_process().unwrap(), consortium).await.unwrap();
     let pruning = ledger.enforce_retention(Duration::from_secs(30));
     timeout(Duration::from_secs(1), pruning).await.unwrap_err();

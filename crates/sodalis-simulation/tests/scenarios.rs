@@ -94,8 +94,8 @@ fn node_in_each_group_that_misses_a_rotation_fails_no_epoch() {
 }
 
 #[test]
-fn empty_disk_beside_a_refused_version_fails_no_epoch() {
-    check_scenario(Scenario::RefusedVersion, 1);
+fn rival_proposals_and_empty_disks_fail_no_epoch() {
+    check_scenario(Scenario::RivalVersions, 1);
 }
 
 #[test]

@@ -13,10 +13,9 @@ use tokio::time::timeout;
 use crate::support::*;
 
 fn extend_history(history: &Consortium) -> Consortium {
-    let (mut extended, latest) = (history.clone(), history.get_latest());
-    let successor = latest.create_successor(latest.first_epoch + 10);
-    extended.append_version(TestConsortium::sign_configuration(successor)).unwrap();
-    extended
+    let (keys, latest) =
+        (TestConsortium { consortium: history.clone().into() }, history.get_latest());
+    (*keys.record_version(latest.create_successor(latest.first_epoch + 20)).consortium).clone()
 }
 
 fn install_history(path: &Path, history: &Consortium) {
@@ -49,28 +48,31 @@ async fn collector_takes_versions_from_its_gateway_and_its_file_and_keeps_them()
     }
 }
 
-/// A known issue: a collector has no ledger, so it cannot verify the entry that refuses a version.
 #[tokio::test]
-#[should_panic(expected = "the collector keeps the refused version")]
-async fn collector_withdraws_a_version_with_its_gateway() {
+async fn collector_takes_no_version_that_the_ledger_has_not_recorded() {
     let (gateway, directory) = (TestGateway::start_gateway(), TempDir::new().unwrap());
     let (path, first) = (directory.path().join("c.toml"), gateway.consortium.borrow().clone());
     install_history(&path, &first);
-    let follower = VersionFollower::open_on_host(gateway.host.clone(), path).unwrap();
-    let mut history = follower.watch_consortium();
-    let (uplink, _task) = gateway.connect_uplink().await;
+    let open_follower =
+        || VersionFollower::open_on_host(gateway.host.clone(), path.clone()).unwrap();
+    let get_history = |it: &VersionFollower| (**it.watch_consortium().borrow()).clone();
+    let (follower, (uplink, _task)) = (open_follower(), gateway.connect_uplink().await);
     let (client, peer) = (Client::new(gateway.link.clone()), get_gateway_peer());
+    let rival = first.get_latest().create_successor(first.get_latest().first_epoch + 1);
+    let signed = first.create_extension(&[TestConsortium::sign_configuration(rival)]);
+    install_history(&path, &signed.unwrap());
+    timeout(Duration::from_millis(1_500), follower.follow_files()).await.unwrap_err();
+    assert_eq!(get_history(&follower), *first);
 
-    let withdraw_version = async {
-        gateway.consortium.send_replace(extend_history(&first).into());
-        wait_until("version 2 arrives", || history.borrow().get_latest().version == 2).await;
-        gateway.consortium.send_replace(first.clone());
-        let withdrawal = history.wait_for(|history| *history == first);
-        let is_withdrawn = timeout(Duration::from_secs(2), withdrawal).await.is_ok();
-        assert!(is_withdrawn, "the collector keeps the refused version");
+    let record_version = async {
+        let second = extend_history(&first);
+        gateway.consortium.send_replace(second.clone().into());
+        wait_until("version 2 arrives", || get_history(&follower) == second).await;
+        wait_until("a restart keeps version 2", || get_history(&open_follower()) == second).await;
     };
     tokio::select! {
         never = uplink.fetch_versions(&client, &peer, &follower) => match never {},
-        () = withdraw_version => {}
+        never = follower.follow_files() => match never {},
+        () = record_version => {}
     }
 }

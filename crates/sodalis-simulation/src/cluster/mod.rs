@@ -69,8 +69,10 @@ pub struct Cluster {
 
 /// What the processes of a cluster share with its scenario.
 struct SharedState {
-    /// Has every version of the run.
+    /// The history at the start of the run.
     consortium: Arc<Consortium>,
+    /// Also has the versions of the entries that gateways have shown.
+    current_consortium: Mutex<Arc<Consortium>>,
     /// The `consortium.toml` of each machine on which it is not `consortium`.
     installed_consortiums: watch::Sender<BTreeMap<Name, Arc<Consortium>>>,
     history: Mutex<History>,
@@ -127,6 +129,7 @@ impl Cluster {
     ) -> Self {
         let groups = consortium.get_groups();
         let shared = Arc::new(SharedState {
+            current_consortium: Mutex::new(consortium.clone()),
             consortium,
             installed_consortiums: watch::Sender::default(),
             history: Mutex::default(),
@@ -175,6 +178,11 @@ impl Cluster {
         self.shared.installed_consortiums.send_modify(|installed| {
             installed.insert(machine.identity.name.clone(), consortium.clone());
         });
+    }
+
+    /// Returns the history with every version that the run has recorded so far.
+    pub fn get_consortium(&self) -> Arc<Consortium> {
+        self.shared.current_consortium.lock().clone()
     }
 
     pub fn get_current_epoch(&self) -> Epoch {
@@ -280,7 +288,7 @@ impl Cluster {
         let history = self.shared.history.lock();
         let deliveries = history.collect_first_deliveries(&gateway.identity.name).into_values();
         let create_result = |Delivery { entry, findings, .. }: &Delivery| {
-            EpochResult::new(entry, findings.clone().unwrap_or_default(), &self.shared.consortium)
+            EpochResult::new(entry, findings.clone().unwrap_or_default(), &self.get_consortium())
         };
         deliveries.map(create_result).collect()
     }
@@ -361,7 +369,7 @@ impl Cluster {
         promise: &str,
         check: impl FnOnce(&History, &Consortium) -> Result<(), String>,
     ) {
-        if let Err(violation) = check(&self.shared.history.lock(), &self.shared.consortium) {
+        if let Err(violation) = check(&self.shared.history.lock(), &self.get_consortium()) {
             self.world.report_violation(promise, violation);
         }
     }

@@ -174,6 +174,12 @@ async fn record_deliveries(process: &Process, ledger: &Ledger, shared: &SharedSt
         };
         for entry in entries {
             next_epoch = entry.epoch + 1;
+            if entry.proposal.is_some()
+                && let Err(error) =
+                    Arc::make_mut(&mut shared.current_consortium.lock()).apply_entry(&entry)
+            {
+                machine.world.report_violation("one history", error);
+            }
             let body = match BodyId::from_entry(&entry) {
                 Some(id) => ledger.wait_for_body(id).await,
                 None => None,

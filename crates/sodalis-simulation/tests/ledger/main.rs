@@ -84,6 +84,6 @@ fn add_member_machine(world: &World) -> Arc<Machine> {
 async fn open_ledger(machine: &Arc<Machine>) -> (Arc<Process>, Ledger) {
     machine.start_process();
     let process = machine.get_process().unwrap();
-    let consortium = watch::channel(TestConsortium::new(5).consortium).1;
+    let consortium = watch::Sender::new(TestConsortium::new(5).consortium);
     (process.clone(), Ledger::open_on_host(process, consortium).await.unwrap())
 }

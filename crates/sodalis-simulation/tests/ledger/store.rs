@@ -97,7 +97,7 @@ fn retention_keeps_a_contiguous_chain_and_pending_bodies() {
 fn ledger_of_another_consortium_is_refused() {
     run_simulation(0, async |world| {
         let (process, _) = open_ledger(&add_member_machine(&world)).await;
-        let other_consortium = watch::channel(TestConsortium::new(6).consortium).1;
+        let other_consortium = watch::Sender::new(TestConsortium::new(6).consortium);
         let error = Ledger::open_on_host(process, other_consortium).await.err();
         assert!(matches!(error, Some(LedgerError::OtherConsortium { .. })), "{error:?}");
     });
