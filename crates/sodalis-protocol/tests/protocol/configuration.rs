@@ -189,14 +189,14 @@ fn version_of_four_groups_needs_four_signatures() {
 }
 
 #[test]
-fn number_of_groups_is_fixed_at_the_founding() {
+fn unrecorded_version_cannot_change_the_number_of_groups() {
     let [three, four] = [GroupSet::THREE, GroupSet::FOUR]
         .map(|groups| TestConsortium::with_groups(groups, 5, |_| {}).consortium);
     for (history, other) in [(&three, &four), (&four, &three)] {
         let groups = other.get_latest().groups.clone();
         let successor = Configuration { groups, ..create_successor(history) };
         let error = successor.check_successor_of(Some(history)).unwrap_err().to_string();
-        assert!(error.contains("fixed at the founding"), "{error}");
+        assert!(error.contains("unless the ledger records the version"), "{error}");
     }
     let handover = Configuration { replaced_group: Some(GroupId::D), ..create_successor(&three) };
     let error = handover.check_successor_of(Some(&three)).unwrap_err().to_string();
