@@ -249,14 +249,10 @@ pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
 /// after `CATCH_UP_TIMEOUT` at most. Until then, its lack of a shard is no evidence of a loss.
 pub const SHARE_RELOAD_TIMEOUT: Duration = from_millis(2_500);
 assert_increasing!(CATCH_UP_TIMEOUT, SHARE_RELOAD_TIMEOUT, SHARE_LOSS_TIMEOUT);
-/// A gateway that has sent a shard four times sends it again on demand, at most this often.
-pub const SHARD_RESEND_INTERVAL: Duration = from_millis(4_000);
-assert_increasing!(
-    SHARD_RESEND_INTERVAL
-        .saturating_add(CATCH_UP_TIMEOUT)
-        .saturating_add(MAX_OVERDUE_POLL_DURATION),
-    SHARE_LOSS_TIMEOUT
-);
+// A gateway gets a group's demand for a shard before the shard counts as lost.
+assert_increasing!(CATCH_UP_TIMEOUT.saturating_add(MAX_OVERDUE_POLL_DURATION), SHARE_LOSS_TIMEOUT);
+/// A shard whose durable copies have failed is copied again after this long at the earliest.
+pub const COPY_RETRY_INTERVAL: Duration = from_millis(4_000);
 /// An evaluator sends its findings again if the group has not voted after this long.
 pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
 /// Sessions start this long before their epoch's close, or half an epoch if that is shorter.
@@ -271,6 +267,9 @@ pub const STALLED_EVALUATION_DELAY_PER_MEMBER: Duration = from_millis(12);
 /// A third node gets a copy of a shard if the second has not confirmed its own after this long. With
 /// [`STALLED_SEAL_DELAY`], it must end before the default seal deadline of 3 s.
 pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_000);
+/// A standby copy that no certificate needs waits for the other copies, until none of them has
+/// completed for this long.
+pub const COPY_DEFERRAL_TIMEOUT: Duration = from_millis(100);
 /// The time for a copy of a small result body, after which a further one starts.
 pub const MIN_BODY_TRANSFER_TIME: Duration = from_millis(25);
 /// How often a node looks for shares that no epoch needs any more.

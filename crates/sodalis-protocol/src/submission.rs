@@ -100,7 +100,8 @@ pub fn choose_sharing(configuration: &Configuration, member: &Name, primaries: T
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// The submission is in the decided manifest, and its shares or the result are durable in the group.
+    /// The submission is in the decided manifest or, among three groups, in the group's seal. Its
+    /// shares or the result are durable in the group.
     Accepted,
     /// The decided manifest has no submission from this member.
     Late,

@@ -15,6 +15,9 @@ use sodalis_simulation::faults::{Fault, Slowness};
 use sodalis_simulation::world::{RunReport, Traffic, World};
 use sodalis_simulation::{Scenario, run_seeds};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SEVERITY_STEP_COUNT: u32 = 10;
 const PHASES: [&str; 2] = ["slowest gateway, first two epochs", "slowest gateway, later epochs"];
 

@@ -11,6 +11,7 @@ use sodalis_protocol::liveness::{GroupReport, Turn};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, GroupSet, Party, PerGroup};
+use sodalis_simulation::cluster::false_claims::Claim;
 use sodalis_simulation::cluster::faulty_group::{Misbehavior, run_misbehaviors};
 use sodalis_simulation::cluster::scenarios::start_cluster;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
@@ -37,6 +38,8 @@ fn faulty_one_of_four_groups_fails_no_epoch_and_excludes_no_member() {
             &[DelayAcceptances, DelayStatements(statement_delay), DelayGates(gate_delay)],
             &[WithholdAcceptance, ContradictSeals, ContradictVotes],
             &[ClaimLastView, FlipGates, CorruptBodies],
+            &[Claim::Reports, Claim::Receipts].map(Falsify),
+            &[Claim::Rosters, Claim::Acceptances, Claim::MissingShards].map(Falsify),
         ],
     );
 }

@@ -207,10 +207,8 @@ fn gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahea
     assert_traffic_within_bound(&[(18, true), (18, false)]);
 }
 
-/// A known issue: groups whose clocks are corrected seconds after a close refuse each shard repeatedly,
-/// and then need it.
+/// Groups whose clocks are corrected seconds after a close may refuse each shard, and then need it.
 #[test]
-#[should_panic(expected = "of a healthy epoch's bound")]
 fn gateway_sends_at_most_four_times_its_traffic_if_clocks_are_corrected_after_a_close() {
     assert_traffic_within_bound(
         &[(4, true), (7, false), (13, true), (8, false), (8, false)].repeat(3),

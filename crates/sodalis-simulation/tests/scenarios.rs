@@ -110,6 +110,7 @@ fn healthy_or_partitioned_cluster_meets_its_latency_target() {
         node_count: 3,
         layout_size: Some(LayoutSize::Small),
         epoch_count: 2,
+        link_mbit_per_second: None,
     };
     for condition in [
         Condition::ColdStart,

@@ -5,6 +5,7 @@
 //! ([`receipts`]).
 
 mod acceptance;
+mod copy_priority;
 mod milestones;
 mod receipts;
 mod shards;
@@ -22,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use acceptance::Acceptance;
+use copy_priority::CopyPriority;
 use milestones::Milestones;
 pub use shards::{CheckShards, ForwardShard};
 
@@ -34,6 +36,7 @@ struct Ingest {
     store: Arc<ShareStore>,
     stages: StageMetrics,
     milestones: Milestones,
+    copy_priority: CopyPriority,
     /// The submissions whose header this node has received.
     acceptances: Mutex<BTreeMap<Epoch, BTreeMap<Name, Vec<Acceptance>>>>,
     start_time: Instant,
@@ -52,6 +55,7 @@ pub fn start_ingest(
         store: store.clone(),
         stages: stages.clone(),
         milestones: Milestones::start_task(context, tasks),
+        copy_priority: CopyPriority::default(),
         acceptances: Mutex::default(),
         start_time: Instant::now(),
     });

@@ -13,7 +13,7 @@ use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::submission::{
     HeaderError, MAX_UPLOADS_PER_EPOCH, Receipt, SubmissionHeader, Verdict,
 };
-use sodalis_protocol::{Digest, Party, Signed, Statement};
+use sodalis_protocol::{Digest, GroupSet, Party, Signed, Statement};
 use tokio::time::sleep;
 
 use super::Ingest;
@@ -185,8 +185,14 @@ impl Ingest {
         phase: Phase,
     ) -> Option<Answer> {
         let (context, epoch) = (&self.context, header.epoch);
-        match (state.find_verdict(epoch, &header.member, id), state.get_final_epochs().get(&epoch))
-        {
+        let verdict = state.find_verdict(epoch, &header.member, id).or_else(|| {
+            let groups = context.get_consortium().get_configuration(epoch).get_groups();
+            (groups == GroupSet::THREE
+                && phase == Phase::Durable
+                && state.has_sealed_own_acceptance(epoch, &header.member, id))
+            .then_some(Verdict::Accepted)
+        });
+        match (verdict, state.get_final_epochs().get(&epoch)) {
             (Some(Verdict::Accepted), None) if phase < Phase::Durable => None,
             (Some(Verdict::Accepted), Some(last)) if last.lacks_body => {
                 let timing = context.get_consortium().get_configuration(epoch).timing;

@@ -14,6 +14,7 @@ use sodalis_protocol::Digest;
 use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
 use tokio::task::JoinHandle;
 
+use super::copy_priority::is_copy_deferrable;
 use super::{CheckShards, ForwardShard, Ingest};
 use crate::context::create_peer;
 use crate::replication::write_copies;
@@ -109,7 +110,11 @@ impl Ingest {
             *holder.lock() = Some(node);
             Ok(())
         };
-        write_copies(candidates.iter().collect(), 1, SHARE_COPY_HEDGE_DELAY, &send_copy).await?;
+        let groups = self.store.get_epoch_shares(shard.metadata.epoch).groups;
+        let component = shard.metadata.descriptor.explicit_component;
+        let copy = write_copies(candidates.iter().collect(), 1, SHARE_COPY_HEDGE_DELAY, &send_copy);
+        let is_deferrable = is_copy_deferrable(groups, context.group, component);
+        self.copy_priority.run_copy(is_deferrable, copy).await?;
         Ok(holder.into_inner())
     }
 }

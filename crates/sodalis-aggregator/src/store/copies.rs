@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::CallError;
 use sodalis_net::timeouts::{
-    COPY_TIMEOUT, SHARD_RESEND_INTERVAL, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY,
+    COPY_RETRY_INTERVAL, COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY, STALLED_EVALUATION_DELAY,
     STALLED_EVALUATION_DELAY_PER_MEMBER, STALLED_SEAL_DELAY,
 };
+use sodalis_protocol::Statement;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
@@ -21,7 +22,8 @@ use crate::replication::{count_durable_copies, write_copies};
 /// The shards that one node copies at a time. The others wait if the stall ends.
 pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 32;
 
-/// Makes the attached components durable on the called node.
+/// Makes a shard durable on the called node, and returns whether that node has it. The attachments are
+/// the components, unless the node is the standby and already has them in its memory.
 #[derive(Serialize, Deserialize)]
 pub struct StoreCopy(ShardRecord);
 
@@ -29,7 +31,7 @@ impl Rpc for StoreCopy {
     const METHOD: &'static str = "shares.store_copy.v2";
     const ACCESS: Access = Access::OwnParty;
     const LANE: Lane = Lane::Bulk;
-    type Response = ();
+    type Response = bool;
 }
 
 /// Waits until no upload has arrived for so long that copies delay neither uploads nor gates.
@@ -82,8 +84,7 @@ impl ShareStore {
     async fn write_shard_copies(&self, submitted: &SubmittedShard) -> Result<(), CallError> {
         let (context, (header, shard)) = (&self.context, submitted);
         // If most disks of the group are full, each attempt sends the shard to every node.
-        if shard.copy_failure_time.lock().is_some_and(|time| time.elapsed() < SHARD_RESEND_INTERVAL)
-        {
+        if shard.copy_failure_time.lock().is_some_and(|time| time.elapsed() < COPY_RETRY_INTERVAL) {
             return Err(CallError::from_unavailability("too few nodes could store the shard"));
         }
         let _permit = self.copy_permits.acquire().await;
@@ -96,9 +97,13 @@ impl ShareStore {
             if node.name == context.name {
                 return self.write_shard(submitted.clone()).await;
             }
-            let (peer, blobs) = (create_peer(context.group, node.address), &shard.shares.blobs);
-            let client = &context.client;
-            client.call_with_attachments(&peer, &request, blobs.clone(), COPY_TIMEOUT).await?;
+            let peer = create_peer(context.group, &node.address);
+            let send_request =
+                |blobs| context.client.call_with_attachments(&peer, &request, blobs, COPY_TIMEOUT);
+            let is_standby = shard.standby.try_lock().is_ok_and(|it| it.as_ref() == Some(&node));
+            if !(is_standby && send_request(Vec::new()).await?.0) {
+                send_request(shard.shares.blobs.clone()).await?;
+            }
             Ok(())
         };
         let ranking = placement.rank_nodes(shard.metadata.shard);
@@ -111,8 +116,19 @@ impl ShareStore {
         self: Arc<Self>,
         StoreCopy(record): StoreCopy,
         blobs: Vec<Bytes>,
-    ) -> Result<(), CallError> {
-        self.write_shard(self.insert_record(&record, blobs)?).await
+    ) -> Result<bool, CallError> {
+        let submitted = if blobs.is_empty() {
+            let ShardRecord { header, shard, .. } = &record;
+            let id = header.compute_digest(&self.context.get_consortium());
+            let shares = self.get_epoch_shares(header.epoch);
+            let Some(known) = shares.find_shard(&header.member, id, *shard) else {
+                return Ok(false);
+            };
+            known
+        } else {
+            self.insert_record(&record, blobs)?
+        };
+        self.write_shard(submitted).await.map(|()| true)
     }
 
     async fn write_shard(&self, submitted: SubmittedShard) -> Result<(), CallError> {

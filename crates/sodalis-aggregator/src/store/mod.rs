@@ -69,7 +69,7 @@ pub async fn start_store(
     };
     let store = context.host.run_blocking(load_files).await?;
     router.add_route_with_attachments(&store, |store, _, request, blobs| {
-        store.serve_copy(request, blobs).map_ok(|()| ((), Vec::new()))
+        store.serve_copy(request, blobs).map_ok(|is_stored| (is_stored, Vec::new()))
     });
     router.add_route_with_attachments(&store, |store, caller, request, _| {
         store.serve_fetch(caller, request)

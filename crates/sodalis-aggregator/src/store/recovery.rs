@@ -5,6 +5,7 @@
 //! member's gateway, which resends by itself; the copies in this group; and every other holder of
 //! each of this group's components.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::convert::Infallible;
@@ -21,13 +22,17 @@ use sodalis_net::timeouts::{
 };
 use sodalis_protocol::epoch::{GroupState, Placement};
 use sodalis_protocol::ledger::Manifest;
-use sodalis_protocol::{GroupId, Name, Statement};
+use sodalis_protocol::submission::choose_seed_group;
+use sodalis_protocol::{GroupId, GroupSet, Name, Statement, Triple};
 use sodalis_sketch::{GroupShares, list_held_components};
 use tokio::time::Instant;
 
 use super::fetch::{FetchResult, compute_batch_size, list_common_components};
 use super::{EpochShares, FetchShares, ShardRecord, ShareStore};
 use crate::context::create_peer;
+
+/// So that the third of the members for which a group is the second choice has its own request.
+const MIN_BATCH_COUNT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("no gateway or group supplies shard {shard} of {missing_count} contributors")]
@@ -93,11 +98,28 @@ impl Recovery<'_> {
     }
 
     /// Returns the members of which `group` may have a component that this node lacks.
+    ///
+    /// Two primaries hold each explicit component, and each is asked last for the half that the other
+    /// is asked for first. The spare thus receives few of them twice, and waits for neither group.
     fn list_missing_batches(&self, group: GroupId) -> Vec<Vec<Name>> {
         let offered = self.list_offered_components(group);
         let is_needed = |member: &&Name| offered.iter().any(|&it| self.lacks_component(member, it));
-        let missing = Vec::from_iter(self.list_missing_members().filter(is_needed).cloned());
-        missing.chunks(compute_batch_size(self.shares, self.shard)).map(<[_]>::to_vec).collect()
+        let mut missing = Vec::from_iter(self.list_missing_members().filter(is_needed).cloned());
+        let mut batch_size = compute_batch_size(self.shares, self.shard);
+        let primaries = Triple::without(self.store.context.group);
+        if self.shares.groups == GroupSet::FOUR && primaries.contains(group) {
+            let consortium = self.store.context.get_consortium();
+            let members =
+                Vec::from_iter(consortium.get_configuration(self.shares.epoch).members.keys());
+            missing.sort_by_cached_key(|member| {
+                let index = members.partition_point(|other| *other < member);
+                let is_second_choice =
+                    choose_seed_group(index, primaries) == primaries.get_peers(group)[0];
+                is_second_choice.then_some(Reverse(index))
+            });
+            batch_size = batch_size.min(members.len().div_ceil(MIN_BATCH_COUNT));
+        }
+        missing.chunks(batch_size).map(<[_]>::to_vec).collect()
     }
 
     /// Returns the addresses of the live nodes of `group`, the shard's evaluator first.

@@ -11,7 +11,7 @@ use super::{EpochState, GroupState, Planner, Record};
 use crate::config::ClockKind;
 use crate::ledger::Manifest;
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Epoch, Gap, GroupId, Name, Party, Signed, Statement};
+use crate::{Consortium, Digest, Epoch, Gap, GroupId, Name, Party, Signed, Statement};
 
 /// A member that missed this many seals without a timely upload between them is a straggler.
 const STRAGGLER_MISS_COUNT: usize = 2;
@@ -80,6 +80,20 @@ fn get_tolerated_count(member_count: usize) -> usize {
 impl GroupState {
     pub fn has_timely_upload(&self, epoch: Epoch, member: &Name) -> bool {
         self.find_participation(epoch).is_some_and(|known| known.uploaded.contains(member))
+    }
+
+    /// Returns whether the group has accepted submission `id`, and lists it in its seal.
+    ///
+    /// Among three groups, that justifies a receipt before the manifest is decided. Every manifest
+    /// includes this seal, and once both honest groups have accepted `id`, no other submission of
+    /// `member` can have a certificate.
+    pub fn has_sealed_own_acceptance(&self, epoch: Epoch, member: &Name, id: Digest) -> bool {
+        let find_seal = || {
+            let open = self.get_open_epochs().get(&epoch)?;
+            open.manifests.get(&open.manifest_agreement.input?.get_manifest_hash()?)
+        };
+        self.is_accepted(epoch, member, id)
+            && find_seal().is_some_and(|seal| seal.contributors.get(member) == Some(&id))
     }
 
     /// Returns whether an epoch that closes a vote deadline before `epoch` is still unsealed. The

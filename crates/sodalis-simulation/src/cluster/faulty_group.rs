@@ -17,6 +17,7 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, Epoch, GroupId, GroupSet, Party};
 
 use super::Cluster;
+use super::false_claims::{Claim, Falsifier};
 use super::scenarios::start_cluster;
 use crate::world::{Envelope, World, alter_body};
 
@@ -43,10 +44,11 @@ pub enum Misbehavior {
     DelayGates(Duration),
     FlipGates,
     CorruptBodies,
+    Falsify(Claim),
 }
 
 impl Misbehavior {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 17] = [
         Self::WithholdAcceptance,
         Self::DelayAcceptances,
         Self::WithholdStatements,
@@ -59,6 +61,11 @@ impl Misbehavior {
         Self::DelayGates(Duration::from_millis(1_900)),
         Self::FlipGates,
         Self::CorruptBodies,
+        Self::Falsify(Claim::Reports),
+        Self::Falsify(Claim::Rosters),
+        Self::Falsify(Claim::Acceptances),
+        Self::Falsify(Claim::Receipts),
+        Self::Falsify(Claim::MissingShards),
     ];
 }
 
@@ -67,6 +74,7 @@ struct FaultyGroup {
     group: GroupId,
     /// The groups whose statement sets it changes. The others get the true ones.
     recipients: GroupSet,
+    falsifier: Falsifier,
 }
 
 impl FaultyGroup {
@@ -79,6 +87,9 @@ impl FaultyGroup {
     ) -> Duration {
         let recipient = &envelope.recipient.identity.party;
         match (misbehavior, envelope.method, envelope.is_response) {
+            (Misbehavior::Falsify(claim), ..) => {
+                self.falsifier.alter_message(claim, envelope, message)
+            }
             (Misbehavior::WithholdAcceptance, Submit::METHOD, true) => {
                 alter_body(message, |response| {
                     if let SubmitResponse::Pending { acceptance, .. } = response {
@@ -232,8 +243,10 @@ pub async fn run_misbehaviors(cluster: Cluster, misbehaviors: Vec<Misbehavior>) 
         TestConsortium { consortium: cluster.shared.consortium.clone() },
         last_gateway.identity.party.clone(),
     );
+    let falsifier =
+        Falsifier::new(world, TestConsortium { consortium: keys.consortium.clone() }, group);
     let (faulty_group, checks_latency) =
-        (FaultyGroup { keys, group, recipients }, certified_group.is_none());
+        (FaultyGroup { keys, group, recipients, falsifier }, certified_group.is_none());
     world.set_interceptor(move |envelope, message| {
         let [sender, recipient] =
             [envelope.sender, envelope.recipient].map(|it| &it.identity.party);
@@ -242,6 +255,13 @@ pub async fn run_misbehaviors(cluster: Cluster, misbehaviors: Vec<Misbehavior>) 
             && certified_group.as_ref().is_some_and(|it| it != recipient)
         {
             alter_body(message, |request: &mut Submit| request.certificate = None);
+        }
+        for misbehavior in &misbehaviors {
+            if let Misbehavior::Falsify(claim) = *misbehavior
+                && (recipient, envelope.method) == (&Party::Group(group), Submit::METHOD)
+            {
+                alter_body(message, |request| faulty_group.falsifier.receive_poll(claim, request));
+            }
         }
         (misbehaviors.iter().filter(|_| *sender == Party::Group(group) && sender != recipient))
             .map(|&misbehavior| faulty_group.alter_message(misbehavior, envelope, message))

@@ -3,6 +3,7 @@
 mod checkers;
 mod collection;
 pub mod configuration_change;
+pub mod false_claims;
 pub mod faulty_group;
 pub mod group_faults;
 mod history;

@@ -1,15 +1,17 @@
 //! Runs a cluster under one named fault, and compares its latency with that fault's target.
 
 use std::future::pending;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sodalis_protocol::GroupId;
 use sodalis_protocol::rpc::Lane;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, GroupSet};
 use tokio::time::sleep;
 
+use super::group_faults::GroupFault;
 use super::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use crate::faults::{Fault, LinkFault, Slowness};
 use crate::world::{Machine, TRAFFIC_PERIOD, World};
@@ -53,6 +55,10 @@ pub enum Condition {
     LossyGroups,
     /// Five members cannot reach group a, and group b withholds the uploads in their tunnels.
     FaultyForwarder,
+    /// One of four groups, a primary, from a random moment between a close and its result.
+    KilledGroup,
+    PausedGroup,
+    CutOffGroup,
 }
 
 impl Condition {
@@ -78,8 +84,18 @@ impl Condition {
             | Self::PartitionedMembers
             | Self::FaultyForwarder => [4_500; 2],
             Self::PartitionedGroups | Self::LossyGroups => [4_000; 2],
+            Self::KilledGroup | Self::PausedGroup | Self::CutOffGroup => [3_000, 1_500],
         };
         millis.map(Duration::from_millis)
+    }
+
+    fn find_group_fault(self) -> Option<GroupFault> {
+        match self {
+            Self::KilledGroup => Some(GroupFault::AllNodes(Fault::Kill)),
+            Self::PausedGroup => Some(GroupFault::AllNodes(Fault::Pause)),
+            Self::CutOffGroup => Some(GroupFault::CutOff),
+            _ => None,
+        }
     }
 
     /// Call it half an epoch before the first close that is measured.
@@ -98,6 +114,7 @@ impl Condition {
             Self::KilledLeader | Self::PausedLeader | Self::IsolatedLeader => -1,
             Self::SilentMemberAndKilledLeader | Self::RestartedGateway => -1,
             Self::LossyLeader | Self::LossyFollower => -100,
+            _ if self.find_group_fault().is_some() => world.draw_number(-200..1_100),
             _ => world.draw_number(world.draw_item(&[-4_000..0, 0..600])),
         };
         cluster.sleep_until_offset(start_offset_ms).await;
@@ -143,6 +160,10 @@ impl Condition {
             }
             Self::PartitionedGroups => {
                 LinkFault::Partition.inject_between(&nodes.a, &nodes.b, WHOLE_RUN).await
+            }
+            Self::KilledGroup | Self::PausedGroup | Self::CutOffGroup => {
+                let fault = self.find_group_fault().expect("these conditions have one");
+                fault.inject_into(cluster, world.draw_item(&GroupSet::THREE), WHOLE_RUN).await
             }
             Self::LossyGroups => {
                 LinkFault::Loss(20.0).inject_between(&nodes.a, &nodes.b, WHOLE_RUN).await
@@ -199,11 +220,17 @@ pub struct MeasurementPlan {
     pub layout_size: Option<LayoutSize>,
     #[arg(long = "epochs", default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
     pub epoch_count: u64,
+    /// The rate of every link. The default is the reference cluster's 580.
+    #[arg(long)]
+    pub link_mbit_per_second: Option<NonZeroU32>,
 }
 
 impl MeasurementPlan {
     /// Returns each epoch's time to its slowest healthy gateway, and checks all promises.
     pub async fn measure_condition(self, world: &World, condition: Condition) -> Vec<Duration> {
+        if condition.find_group_fault().is_some() {
+            world.set_groups(GroupSet::FOUR);
+        }
         let is_healthy = condition == Condition::ColdStart;
         self.measure_latencies(world, is_healthy, async |it| condition.inject_into(it).await).await
     }
@@ -215,7 +242,7 @@ impl MeasurementPlan {
         is_healthy: bool,
         inject_fault: impl AsyncFnOnce(&Cluster),
     ) -> Vec<Duration> {
-        let Self { member_count, node_count, layout_size, epoch_count } = self;
+        let Self { member_count, node_count, layout_size, epoch_count, .. } = self;
         let shape = ClusterShape {
             voter_count: 3,
             learner_count: usize::from(node_count) - 3,
@@ -225,6 +252,10 @@ impl MeasurementPlan {
         let layout_size = layout_size.unwrap_or(default_size);
         let options = ClusterOptions { layout_size, ..ClusterOptions::default() };
         let cluster = Cluster::start_with_capacity(world, shape, options);
+        let link_rate = self.link_mbit_per_second.map(|rate| rate.get().into());
+        for machine in world.list_machines() {
+            machine.conditions.send_modify(|it| it.link_mbit_per_second = link_rate);
+        }
         let first_epoch = TestConsortium::FIRST_EPOCH + u64::from(!is_healthy);
         let epochs = first_epoch..first_epoch + epoch_count;
         let fault = async {

@@ -90,6 +90,19 @@ fn acknowledged_shares_of_an_open_epoch_have_two_copies_after_a_power_loss_of_th
 }
 
 #[test]
+fn two_of_three_groups_give_receipts_while_the_third_is_down() {
+    run_cluster_test(0, 3, async |cluster| {
+        let (submissions, group_c) = (cluster.create_submissions(), ["c1", "c2", "c3"]);
+        group_c.iter().for_each(|node| cluster.get_machine(node).kill_process());
+        let receipts = timeout(Duration::from_secs(3), cluster.submit_all(&submissions, &[A, B]));
+        receipts.await.expect("the receipts wait for group c");
+        submissions.iter().for_each(|it| assert_eq!(count_copies(&cluster, it), [2; 4]));
+        group_c.iter().for_each(|node| cluster.get_machine(node).start_process());
+        cluster.expect_correct_result().await;
+    });
+}
+
+#[test]
 fn one_durable_copy_gets_no_receipt() {
     run_cluster_test(0, 3, async |cluster| {
         cluster.set_interceptor(|_, method, _| match method {

@@ -15,7 +15,7 @@ use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
 use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
 use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
-use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement};
+use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement, Triple};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -43,6 +43,7 @@ pub struct UploadDriver {
     uploader: Uploader,
     group: GroupId,
     epoch: Epoch,
+    primaries: Triple,
     state: GroupUpload,
     shards: BTreeMap<usize, Arc<SplitShard>>,
     header: Option<Arc<Signed<SubmissionHeader>>>,
@@ -65,7 +66,7 @@ impl UploadDriver {
         group: GroupId,
         epoch: Epoch,
         layout: Arc<Layout>,
-        sends_shares: bool,
+        primaries: Triple,
         progress: watch::Sender<UploadProgress>,
     ) -> Self {
         let endpoints = uploader.consortium.list_endpoints(group, epoch);
@@ -79,7 +80,8 @@ impl UploadDriver {
             shards: BTreeMap::new(),
             header: None,
             poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, MAX_POLLS_PER_SECOND),
-            sends_shares,
+            primaries,
+            sends_shares: primaries.contains(group),
             certificate: None,
             failure_count: 0,
             progress,
@@ -111,6 +113,7 @@ impl UploadDriver {
         let mut call_handles = BTreeMap::<Option<usize>, AbortHandle>::new();
         let (mut new_inputs, mut has_more_inputs) = (Vec::new(), true);
         let mut progress = self.progress.subscribe();
+        let mut unreachable_groups = self.uploader.unreachable_groups.subscribe();
         loop {
             self.follow_progress();
             while let Some(action) = self.state.poll_action() {
@@ -145,6 +148,7 @@ impl UploadDriver {
                     self.handle_inputs(&mut new_inputs);
                 }
                 Ok(()) = progress.changed() => {}
+                Ok(()) = unreachable_groups.changed() => {}
                 () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {}
             }
         }
@@ -163,7 +167,9 @@ impl UploadDriver {
 
     /// Returns when this group, which is the spare, must get the shares.
     fn find_upload_start_time(&self) -> Option<Instant> {
-        self.progress.borrow().find_spare_upload_time().filter(|_| !self.sends_shares)
+        let unreachable_groups = *self.uploader.unreachable_groups.borrow();
+        let is_urgent = unreachable_groups.into_iter().any(|it| self.primaries.contains(it));
+        self.progress.borrow().find_spare_upload_time(is_urgent).filter(|_| !self.sends_shares)
     }
 
     /// Sends a new certificate, and the shares once the spare needs them.
@@ -249,8 +255,7 @@ impl UploadDriver {
             Action::SendHeader { response_timeout, .. } => {
                 let header = self.header.clone().expect("a poll follows the header");
                 let (wait_duration, timeout) = self.compute_poll_times(response_timeout);
-                // Shards may be waiting for this poll's success.
-                let is_urgent = self.state.is_group_unavailable();
+                let is_urgent = self.state.has_waiting_shards();
                 let wait_millis = if is_urgent { 0 } else { wait_duration.as_millis() as u64 };
                 self.poll_end_time = Instant::now() + *delay + Duration::from_millis(wait_millis);
                 let request = Submit {
@@ -284,6 +289,7 @@ impl UploadDriver {
                 if let Some(acceptance) = acceptance {
                     let consortium = &self.uploader.consortium;
                     self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
+                    self.state.handle_acceptance();
                 }
                 if is_certified {
                     self.record_certification();

@@ -50,7 +50,7 @@ pub struct Uploader {
     /// The roster that each group reported last. Without one, shards wait for the header's poll.
     rosters: Arc<Mutex<PerGroup<Arc<Roster>>>>,
     spare: Arc<Mutex<Option<GroupId>>>,
-    unreachable_groups: Arc<Mutex<GroupSet>>,
+    unreachable_groups: watch::Sender<GroupSet>,
 }
 
 /// Hands the parts of one submission to its upload. No method blocks.
@@ -87,7 +87,7 @@ impl Uploader {
             consortium,
             rosters: Arc::default(),
             spare: Arc::default(),
-            unreachable_groups: Arc::default(),
+            unreachable_groups: watch::Sender::default(),
         }
     }
 
@@ -106,10 +106,12 @@ impl Uploader {
         *self.spare.lock() = spare;
     }
 
-    /// While a primary is unreachable, later uploads also go to the spare from their first shard on.
+    /// While a primary is unreachable, every upload without a certificate also goes to the spare.
     pub fn set_reachable(&self, group: GroupId, is_reachable: bool) {
-        let mut groups = self.unreachable_groups.lock();
-        *groups = if is_reachable { groups.without(group) } else { groups.with(group) };
+        self.unreachable_groups.send_if_modified(|groups| {
+            let new_groups = if is_reachable { groups.without(group) } else { groups.with(group) };
+            std::mem::replace(groups, new_groups) != new_groups
+        });
     }
 
     /// Returns the groups that get the shares of an upload for `epoch` that starts now.
@@ -148,20 +150,18 @@ impl Uploader {
         progress: &watch::Sender<UploadProgress>,
     ) -> (UploadSender, impl Stream<Item = Signed<Receipt>> + Send + use<>) {
         let layout = Arc::new(self.consortium.get_configuration(epoch).create_layout(epoch));
-        let (primaries, unreachable) = (self.get_primaries(epoch), *self.unreachable_groups.lock());
-        if primaries.get_groups().iter().any(|it| unreachable.contains(it) || !groups.contains(it))
-        {
+        let primaries = self.get_primaries(epoch);
+        if primaries.get_groups().iter().any(|it| !groups.contains(it)) {
             progress.send_modify(|progress| progress.schedule_spare_upload(Instant::now()));
         }
         let start_driver = |&group| {
             let (sender, inputs) = mpsc::unbounded_channel();
-            let (uploader, is_primary) = (self.clone(), primaries.contains(group));
             let driver = UploadDriver::new(
-                uploader,
+                self.clone(),
                 group,
                 epoch,
                 layout.clone(),
-                is_primary,
+                primaries,
                 progress.clone(),
             );
             (sender, driver.run_upload(inputs))

@@ -46,8 +46,11 @@ impl UploadProgress {
         self.spare_upload_time = Some(self.spare_upload_time.map_or(time, |known| known.min(time)));
     }
 
-    pub(super) fn find_spare_upload_time(&self) -> Option<Instant> {
-        self.spare_upload_time.filter(|_| self.certificate.is_none())
+    pub(super) fn find_spare_upload_time(&self, is_urgent: bool) -> Option<Instant> {
+        is_urgent
+            .then(Instant::now)
+            .or(self.spare_upload_time)
+            .filter(|_| self.certificate.is_none())
     }
 
     /// Returns whether `group` has accepted the submission, or has confirmed its certificate.

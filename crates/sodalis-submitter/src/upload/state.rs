@@ -9,27 +9,24 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_net::timeouts::{
-    MAX_POLL_RESPONSE_TIMEOUT, MIN_POLL_RESPONSE_TIMEOUT, SHARD_RESEND_INTERVAL,
-};
-use sodalis_net::{Backoff, CallError, ErrorClass, RateLimiter};
+use sodalis_net::timeouts::{MAX_POLL_RESPONSE_TIMEOUT, MIN_POLL_RESPONSE_TIMEOUT};
+use sodalis_net::{Backoff, CallError, ErrorClass};
 use sodalis_protocol::epoch::{Placement, Roster, RosterNode};
 use sodalis_protocol::{Epoch, GroupId, Name};
 use sodalis_sketch::Layout;
 use tokio::time::Instant;
 
-/// A shard is sent this often at once. After that it is sent only on its group's demand, and once in
-/// each [`SHARD_RESEND_INTERVAL`]. That bounds the bytes that a faulty or stopped group can draw from
-/// a gateway, whose link the honest groups' uploads share.
-const BURST_TRANSMISSION_COUNT: u32 = 4;
+/// The retry budget: a group gets each shard at most this often, whatever the cause. That bounds the
+/// bytes that a faulty or stopped group can draw from a gateway, whose link all uploads share. A group
+/// that loses a contributor's shard once more fetches it from the other groups.
+const MAX_TRANSMISSION_COUNT: u32 = 4;
 
-/// Errors alone cause at most this many transmissions. The rest of the burst waits for the group's
-/// demand, which shows that it can store the shard.
-const MAX_UNREQUESTED_TRANSMISSION_COUNT: u32 = BURST_TRANSMISSION_COUNT - 1;
+/// Errors alone cause at most this many transmissions. The last one waits for the group's demand,
+/// which shows that it can store the shard.
+const MAX_UNREQUESTED_TRANSMISSION_COUNT: u32 = MAX_TRANSMISSION_COUNT - 1;
 
-/// A group counts as unavailable once it has answered this many polls in a row that it is. One such
-/// answer may concern only its node.
-const MIN_UNAVAILABLE_POLL_COUNT: u32 = 2;
+/// The longest delay of a retry after an error.
+const MAX_SHARD_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// A group counts as unreachable once this many polls in a row have failed, each at another node.
 const MIN_FAILED_POLL_COUNT: u32 = 3;
@@ -70,18 +67,16 @@ enum ShardState {
         node: Name,
         poll_index: u64,
     },
-    Refused,
+    /// Refused for good, or its transmissions are used up.
+    Abandoned,
 }
 
 struct ShardUpload {
     state: ShardState,
     evaluator: Option<RosterNode>,
     transmission_count: u32,
-    transmission_limiter: RateLimiter,
     /// Whether the last call to the current node ended with [`CallError::Connection`].
     is_disconnected: bool,
-    /// The calls whose connection failed after it was established.
-    reset_count: u32,
     backoff: Backoff,
 }
 
@@ -92,7 +87,6 @@ impl ShardUpload {
             && send_time <= Instant::now()
         {
             self.transmission_count += 1;
-            self.transmission_limiter.charge_amount(1.0, send_time);
         }
     }
 }
@@ -111,8 +105,8 @@ pub struct GroupUpload {
     acknowledgement_time: Option<Instant>,
     has_relayed: bool,
     poll_index: u64,
-    /// The polls that ended with [`CallError::Unavailable`] since the last that succeeded.
-    unavailable_poll_count: u32,
+    /// Whether the group has accepted the submission, so that two of its nodes have each shard.
+    is_accepted: bool,
     /// The polls that ended with any error since the last that succeeded.
     failed_poll_count: u32,
     /// The node that gets the header, once there is one.
@@ -135,13 +129,7 @@ impl GroupUpload {
             state: ShardState::NotBuilt,
             evaluator: None,
             transmission_count: 0,
-            // The limiter allows one transmission beyond its burst.
-            transmission_limiter: RateLimiter::new(
-                SHARD_RESEND_INTERVAL.as_secs_f64().recip(),
-                f64::from(BURST_TRANSMISSION_COUNT - 1),
-            ),
             is_disconnected: false,
-            reset_count: 0,
             backoff: backoff.clone(),
         };
         Self {
@@ -155,7 +143,7 @@ impl GroupUpload {
             acknowledgement_time: None,
             has_relayed: false,
             poll_index: 0,
-            unavailable_poll_count: 0,
+            is_accepted: false,
             failed_poll_count: 0,
             header_address: None,
             tried_addresses: BTreeSet::new(),
@@ -173,9 +161,13 @@ impl GroupUpload {
         &self.roster
     }
 
-    /// While this holds, a shard that the group cannot take waits for the next successful poll.
-    pub fn is_group_unavailable(&self) -> bool {
-        self.unavailable_poll_count >= MIN_UNAVAILABLE_POLL_COUNT
+    /// Returns whether shards wait for the next successful poll.
+    pub fn has_waiting_shards(&self) -> bool {
+        self.shards.iter().any(|it| it.state == ShardState::Unsent && it.transmission_count > 0)
+    }
+
+    pub fn handle_acceptance(&mut self) {
+        self.is_accepted = true;
     }
 
     pub fn is_group_unreachable(&self) -> bool {
@@ -212,40 +204,36 @@ impl GroupUpload {
 
     /// `result` names the node that has the shard.
     pub fn handle_shard_result(&mut self, shard: usize, result: Result<Name, CallError>) {
-        let is_group_unavailable = self.is_group_unavailable();
         let upload = &mut self.shards[shard];
-        // Of consecutive connection errors, the first may have carried the shard. The others normally
-        // fail to connect, and `reset_count` limits the rest, without delaying a move to another node.
+        // Of consecutive failures to connect, only the first may have carried the shard.
         let is_disconnected = matches!(result, Err(CallError::Connection(_)));
-        if !(is_disconnected && upload.is_disconnected) {
+        let is_reset = matches!(&result, Err(CallError::Connection(it)) if it.was_established);
+        if is_reset || !(is_disconnected && upload.is_disconnected) {
             upload.count_transmission();
         }
         upload.is_disconnected = is_disconnected;
-        let is_reset = matches!(&result, Err(CallError::Connection(it)) if it.was_established);
-        upload.reset_count += u32::from(is_reset);
         match result {
             Ok(node) => {
                 upload.state = ShardState::Sent { node, poll_index: self.poll_index };
                 self.acknowledgement_time = Some(Instant::now());
             }
-            Err(error) if !error.is_retryable() => upload.state = ShardState::Refused,
+            Err(error) if !error.is_retryable() => upload.state = ShardState::Abandoned,
             Err(_) if upload.transmission_count >= MAX_UNREQUESTED_TRANSMISSION_COUNT => {
                 if let ShardState::InFlight { node, .. } = upload.state.clone() {
                     upload.state = ShardState::Sent { node, poll_index: self.poll_index };
                 }
             }
-            Err(CallError::Unavailable(_)) if is_group_unavailable => {
+            // The first refusal may concern only its instant. The next waits for a successful poll.
+            Err(CallError::Unavailable(_))
+                if upload.transmission_count > 1 || self.failed_poll_count > 0 =>
+            {
                 upload.state = ShardState::Unsent;
-            }
-            Err(_) if is_reset && upload.reset_count >= BURST_TRANSMISSION_COUNT => {
-                upload.state = ShardState::Unsent;
-                self.route_shard(shard, SHARD_RESEND_INTERVAL);
             }
             Err(_) => {
                 upload.state = ShardState::Unsent;
                 let exponent = upload.transmission_count.saturating_sub(is_disconnected.into());
                 let delay = upload.backoff.draw_delay() * 4_u32.pow(exponent);
-                self.route_shard(shard, delay.min(SHARD_RESEND_INTERVAL));
+                self.route_shard(shard, delay.min(MAX_SHARD_RETRY_DELAY));
             }
         }
     }
@@ -270,7 +258,7 @@ impl GroupUpload {
         delay: Duration,
     ) {
         roster.into_iter().for_each(|roster| self.handle_roster(roster));
-        (self.unavailable_poll_count, self.failed_poll_count) = (0, 0);
+        self.failed_poll_count = 0;
         for shard in 0..self.shards.len() {
             if self.shards[shard].state == ShardState::Unsent {
                 self.route_shard(shard, Duration::ZERO);
@@ -302,7 +290,8 @@ impl GroupUpload {
             match &upload.state {
                 ShardState::InFlight { node, send_time } if is_overdue(*send_time) => {
                     stalled_nodes.insert(node);
-                    stalled_shards.push(shard);
+                    let can_repeat = upload.transmission_count + 1 < MAX_TRANSMISSION_COUNT;
+                    stalled_shards.extend(can_repeat.then_some(shard));
                 }
                 ShardState::Sent { .. } => {}
                 _ => return,
@@ -325,7 +314,6 @@ impl GroupUpload {
             return false;
         }
         self.failed_poll_count += 1;
-        self.unavailable_poll_count += u32::from(matches!(error, CallError::Unavailable(_)));
         self.tried_addresses.extend(self.header_address.take());
         let mut delay = self.backoff.draw_delay();
         if matches!(error, CallError::Timeout(_)) {
@@ -341,7 +329,9 @@ impl GroupUpload {
         let upload = &mut self.shards[shard];
         let Some(RosterNode { name, address, .. }) = upload.evaluator.clone() else { return };
         match &upload.state {
-            ShardState::NotBuilt | ShardState::Refused => return,
+            ShardState::NotBuilt | ShardState::Abandoned => return,
+            // The new evaluator is normally the standby, and otherwise demands the shard.
+            ShardState::Sent { .. } if self.is_accepted => return,
             ShardState::InFlight { node, .. } | ShardState::Sent { node, .. } if *node == name => {
                 return;
             }
@@ -352,16 +342,12 @@ impl GroupUpload {
                 }
             }
         }
-        let now = Instant::now();
-        let resume_time = upload.transmission_limiter.find_resume_time(now);
-        let send_time = resume_time.unwrap_or(now).max(now + delay);
-        upload.state = ShardState::InFlight { node: name, send_time };
-        self.actions.push_back(Action::SendShard {
-            shard,
-            address,
-            is_relayed: false,
-            delay: send_time - now,
-        });
+        if upload.transmission_count >= MAX_TRANSMISSION_COUNT {
+            upload.state = ShardState::Abandoned;
+            return;
+        }
+        upload.state = ShardState::InFlight { node: name, send_time: Instant::now() + delay };
+        self.actions.push_back(Action::SendShard { shard, address, is_relayed: false, delay });
     }
 
     /// Prefers evaluators, which are neither dead nor demoted, and stays with one that answers.
@@ -466,30 +452,34 @@ mod tests {
         upload.actions.drain(..).filter_map(find_delay).collect()
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn faulty_group_gets_a_burst_of_transmissions_and_then_one_in_each_interval() {
+    #[test]
+    fn accepted_shard_is_sent_to_a_new_evaluator_only_on_demand() {
         let mut upload = start_upload();
         deliver_shards(&mut upload);
-        for _ in 1..BURST_TRANSMISSION_COUNT {
-            assert_eq!(change_roster(&mut upload, 1), [Duration::ZERO]);
-        }
-        for _ in 0..10 {
-            // A call that is redirected during its delay has sent nothing.
-            for divisor in [1, 2] {
-                assert_eq!(change_roster(&mut upload, 1), [SHARD_RESEND_INTERVAL / divisor]);
-                tokio::time::advance(SHARD_RESEND_INTERVAL / 2).await;
-            }
-        }
-        upload.handle_shard_result(1, Ok(upload.shards[1].evaluator.clone().unwrap().name));
-        for _ in 0..2 {
-            upload.handle_progress(&[1].into(), None, Duration::ZERO);
-        }
-        assert_eq!(take_delays(&mut upload, 1), [SHARD_RESEND_INTERVAL]);
+        upload.handle_acceptance();
+        assert_eq!(change_roster(&mut upload, 1), []);
+        report_missing(&mut upload, 1);
+        assert_eq!(report_missing(&mut upload, 1), [1]);
     }
 
-    /// Known issue: to refuse the demand would fail the epoch of a group that has lost the shard.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the gateway sends over 4 times its upload")]
+    async fn errors_roster_changes_and_demands_share_one_budget() {
+        let mut upload = start_upload();
+        upload.actions.clear();
+        upload.handle_shard_result(1, Err(CallError::Timeout(1)));
+        tokio::time::advance(take_delays(&mut upload, 1)[0]).await;
+        assert_eq!(change_roster(&mut upload, 1), [Duration::ZERO]);
+        upload.handle_shard_result(1, Ok(upload.shards[1].evaluator.clone().unwrap().name));
+        let mut transmission_count = 3;
+        for _ in 0..60 {
+            transmission_count += report_missing(&mut upload, 1).len();
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(transmission_count, 4);
+        assert_eq!(change_roster(&mut upload, 1), []);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn group_whose_roster_keeps_changing_gets_four_transmissions_in_an_epoch() {
         let mut upload = start_upload();
         deliver_shards(&mut upload);
@@ -516,9 +506,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn group_that_resets_each_connection_gets_a_bounded_number_of_transmissions() {
-        const INTERVAL_COUNT: u32 = 4;
         let mut upload = start_upload();
-        let deadline = Instant::now() + INTERVAL_COUNT * SHARD_RESEND_INTERVAL;
+        let deadline = Instant::now() + Duration::from_secs(60);
         let mut transmission_count = 0;
         while let Some(&delay) = take_delays(&mut upload, 0).first()
             && Instant::now() + delay < deadline
@@ -530,17 +519,17 @@ mod tests {
             upload.handle_shard_result(0, Err(CallError::Connection(failure)));
         }
         assert!(
-            transmission_count <= BURST_TRANSMISSION_COUNT + INTERVAL_COUNT,
+            transmission_count <= MAX_TRANSMISSION_COUNT,
             "the group draws the shard beyond its limit: transmission_count={transmission_count}"
         );
     }
 
     #[tokio::test(start_paused = true)]
-    async fn failing_shard_keeps_one_transmission_of_its_burst_for_a_demand() {
+    async fn failing_shard_keeps_one_transmission_for_a_demand() {
         let mut upload = start_upload();
-        for _ in 1..BURST_TRANSMISSION_COUNT {
+        for _ in 1..MAX_TRANSMISSION_COUNT {
             tokio::time::advance(take_delays(&mut upload, 0)[0]).await;
-            upload.handle_shard_result(0, Err(CallError::from_unavailability("no majority")));
+            upload.handle_shard_result(0, Err(CallError::Timeout(1)));
         }
         assert!(take_delays(&mut upload, 0).is_empty());
         for _ in 0..2 {
@@ -552,7 +541,7 @@ mod tests {
     #[test]
     fn unavailable_group_gets_no_shard_again_until_a_poll_succeeds() {
         let error = CallError::from_unavailability("past the vote deadline");
-        for (failed_poll_count, expected_counts) in [(1, [1, 0]), (2, [0, 1])] {
+        for (failed_poll_count, expected_counts) in [(0, [1, 0]), (1, [0, 1])] {
             let mut upload = start_upload();
             for _ in 0..failed_poll_count {
                 upload.handle_header_error(&error);
