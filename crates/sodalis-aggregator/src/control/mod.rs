@@ -1,6 +1,7 @@
 //! The control plane: runs the epoch state machine of `sodalis-protocol` on a real node.
 
 mod administration;
+mod approvals;
 mod clock_polls;
 mod founding;
 mod group_probes;
@@ -12,6 +13,7 @@ mod member_api;
 mod metrics;
 mod probes;
 mod progress;
+mod proposals;
 mod readiness;
 mod restart;
 mod speed;
@@ -42,6 +44,7 @@ pub fn start_control_plane(
     tasks: &mut JoinSet<()>,
 ) {
     let store = watch::Sender::new(StatementStore::default());
+    approvals::add_routes(router);
     router.add_route(context, probes::answer_probe);
     router.add_route_with_attachments(context, speed::answer_echo);
     router.add_route_with_attachments(context, speed::answer_transfer);
@@ -54,6 +57,8 @@ pub fn start_control_plane(
     router.add_route(context, administration::change_nodes);
     router.add_route(context, founding::receive_founding);
     router.add_route(context, administration::set_maintenance);
+    router.add_route(context, proposals::submit_proposal);
+    router.add_route(context, proposals::list_proposals);
     router.add_route(context, clock_polls::get_wall_time);
     router.add_route(context, group_probes::receive_report);
     router.add_route(context, liveness::serve_view);
