@@ -179,7 +179,9 @@ fn alter_report(report: &mut GroupReport, current_epoch: Epoch, random: &mut Std
         is_in_maintenance: random.random(),
         suspected_groups: GroupSet::FOUR.into_iter().filter(|_| random.random()).collect(),
         delays: (current_epoch.0 - 2..=current_epoch.0)
-            .filter_map(|it| random.random::<bool>().then(|| (Epoch(it), draw_item(random, turns))))
+            .filter_map(|it| {
+                Some((Epoch(it), draw_item(random, turns))).filter(|_| random.random())
+            })
             .collect(),
     };
 }
