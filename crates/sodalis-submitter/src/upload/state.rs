@@ -457,7 +457,7 @@ mod tests {
         let mut upload = start_upload();
         deliver_shards(&mut upload);
         upload.handle_acceptance();
-        assert_eq!(change_roster(&mut upload, 1), []);
+        assert!(change_roster(&mut upload, 1).is_empty());
         report_missing(&mut upload, 1);
         assert_eq!(report_missing(&mut upload, 1), [1]);
     }
@@ -476,7 +476,7 @@ mod tests {
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         assert_eq!(transmission_count, 4);
-        assert_eq!(change_roster(&mut upload, 1), []);
+        assert!(change_roster(&mut upload, 1).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
