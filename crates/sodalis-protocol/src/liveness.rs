@@ -92,6 +92,8 @@ pub struct LivenessView {
     pub own_report: GroupReport,
     /// The groups that two groups suspect.
     pub silent_groups: GroupSet,
+    /// For each group that has been silent, the first epoch that closed after its silence.
+    silence_end_epochs: BTreeMap<GroupId, Epoch>,
     delayed_epochs: BTreeSet<Epoch>,
     /// The adopted turns, by the first epoch to which each applies.
     turns: BTreeMap<Epoch, Turn>,
@@ -115,7 +117,15 @@ impl LivenessView {
     pub fn new(groups: GroupSet) -> Self {
         let (own_report, silent_groups, delayed_epochs, turns, max_reported_turn) =
             Default::default();
-        Self { groups, own_report, silent_groups, delayed_epochs, turns, max_reported_turn }
+        Self {
+            groups,
+            own_report,
+            silent_groups,
+            silence_end_epochs: BTreeMap::new(),
+            delayed_epochs,
+            turns,
+            max_reported_turn,
+        }
     }
 
     /// Returns `None` for a consortium of three groups. A change applies only to epochs that have not
@@ -143,12 +153,14 @@ impl LivenessView {
         self.delayed_epochs.contains(&epoch)
     }
 
-    /// Returns the triples that must evaluate `epoch`: the primaries, the triple without each silent
-    /// group, and all triples once the epoch is delayed.
+    /// Returns the triples that must evaluate `epoch`: the primaries, the triple without each group that
+    /// has been silent since the close, and all triples once the epoch is delayed. A group that returns
+    /// may lack the shares, or take itself for the spare of that epoch.
     pub fn list_running_triples(&self, epoch: Epoch) -> impl Iterator<Item = Triple> {
         self.groups.list_triples().filter(move |triple| {
             self.get_spare(epoch).is_none_or(|spare| !triple.contains(spare))
                 || self.silent_groups.contains(&triple.get_excluded())
+                || self.silence_end_epochs.get(&triple.get_excluded()) > Some(&epoch)
                 || self.is_delayed(epoch)
         })
     }
@@ -175,6 +187,10 @@ impl LivenessView {
         self.own_report.delays.retain(|&epoch, _| epoch + 1 >= position.next_epoch);
         reports.insert(own_group, self.own_report.clone());
         self.silent_groups = find_silent_groups(reports.values(), self.groups);
+        self.silence_end_epochs
+            .retain(|_, it| (position.next_epoch + 1..=position.current_epoch).contains(it));
+        self.silence_end_epochs
+            .extend(self.silent_groups.into_iter().map(|it| (it, position.current_epoch)));
         self.delayed_epochs = list_delays(&reports).map(|(epoch, _)| epoch).collect();
         self.own_report.turn = self.compute_own_turn(&reports, position);
         reports.insert(own_group, self.own_report.clone());

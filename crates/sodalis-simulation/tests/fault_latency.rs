@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use sodalis_protocol::GroupId;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{GroupId, GroupSet};
+use sodalis_simulation::cluster::group_faults::GroupFault;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Conditions, run_simulation};
@@ -17,7 +18,12 @@ const SHAPE: ClusterShape = ClusterShape { member_count: 15, ..ClusterShape::SMA
 
 /// Runs `test` after two healthy epochs. No epoch may fail or leave out a healthy member.
 fn check_cluster(seed: u64, test: impl AsyncFnOnce(&Cluster)) {
+    check_groups(GroupSet::THREE, seed, test);
+}
+
+fn check_groups(groups: GroupSet, seed: u64, test: impl AsyncFnOnce(&Cluster)) {
     let report = run_simulation(seed, async |world| {
+        world.set_groups(groups);
         let first_epoch = TestConsortium::FIRST_EPOCH;
         let options =
             ClusterOptions { layout_size: LayoutSize::Small, ..ClusterOptions::default() };
@@ -116,6 +122,58 @@ fn loss_of_a_leader_at_any_instant_costs_about_a_second() {
             let ([latency], ()) = tokio::join!(measure_latencies(cluster, &label), injection);
             check_limit(latency, if fault == Fault::Kill { 1_600 } else { 2_000 });
         });
+    });
+}
+
+/// A fault of 0.7 s ends before the manifest is decided, or during the evaluation.
+#[test]
+fn loss_of_one_of_four_groups_delays_only_the_first_epoch() {
+    let [kill, pause, empty_disk] =
+        [Fault::Kill, Fault::Pause, Fault::EmptyDisk].map(GroupFault::AllNodes);
+    let cases = [
+        (kill, 200, 700),
+        (empty_disk, 0, 700),
+        (kill, 800, 12_000),
+        (pause, 200, 12_000),
+        (GroupFault::CutOff, 900, 12_000),
+    ];
+    cases.into_par_iter().for_each(|(fault, offset_millis, duration_millis)| {
+        check_groups(GroupSet::FOUR, 0, async |cluster| {
+            let injection = async {
+                cluster.sleep_until_offset(offset_millis).await;
+                fault
+                    .inject_into(cluster, GroupId::C, Duration::from_millis(duration_millis))
+                    .await;
+            };
+            let label = format!("{fault:?} at {offset_millis} ms for {duration_millis} ms");
+            let ([first, second], ()) = tokio::join!(measure_latencies(cluster, &label), injection);
+            check_limit(first, 3_000);
+            check_limit(second, 1_500);
+        });
+    });
+}
+
+/// The uploads fill the links for seconds, which must neither demote a node nor start further triples.
+#[test]
+#[ignore = "extended: 400 members with the default layout take minutes"]
+fn healthy_epoch_of_400_members_is_not_taken_for_a_fault() {
+    [(2_000.0, 5_000), (1_000.0, 9_000)].into_par_iter().for_each(|(link_rate, limit_ms)| {
+        let report = run_simulation(0, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape { member_count: 400, ..SHAPE };
+            let options = ClusterOptions { layout_size: LayoutSize::Full, has_collectors: false };
+            let cluster = Cluster::start_with_capacity(&world, shape, options);
+            for machine in world.list_machines() {
+                machine.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
+            }
+            let [latency] = measure_latencies(&cluster, &format!("{link_rate} Mbit/s")).await;
+            check_limit(latency, limit_ms);
+            assert!(world.list_machines().iter().all(|it| it.is_ready()), "link_rate={link_rate}");
+            let view = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_liveness();
+            assert!(view.own_report.delays.is_empty(), "link_rate={link_rate}");
+            cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
+        });
+        assert_eq!(report.violations, [""; 0], "link_rate={link_rate}");
     });
 }
 

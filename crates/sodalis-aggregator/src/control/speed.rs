@@ -141,7 +141,7 @@ impl<'a> Meter<'a> {
         let factor = self.get_timeout_factor();
         let (links, cpu, disk) = tokio::join!(
             biased;
-            self.measure_links(is_loaded, factor),
+            self.measure_links_unless_busy(is_loaded, factor),
             self.measure_cpu(kind),
             self.measure_disk(factor),
         );
@@ -164,6 +164,21 @@ impl<'a> Meter<'a> {
         durations.sort_unstable();
         let [.., stall, _] = durations;
         (stall > MIN_STALL_DURATION).then_some(stall)
+    }
+
+    /// Repeats the previous result if shares have passed the link at an acceptable rate meanwhile. The
+    /// probes then only measure the queue behind those shares.
+    async fn measure_links_unless_busy(&self, is_loaded: bool, factor: f64) -> Option<Measurement> {
+        let (speed, start_time) = (&self.context.speed, Instant::now());
+        let counters =
+            [&speed.received_bytes, &speed.delivered_bytes].map(|it| (it, it.get_count()));
+        let result = self.measure_links(is_loaded, factor).await?;
+        // The probe's payload passes the link twice.
+        let min_count = (2 * PAYLOAD.len()) as f64
+            * start_time.elapsed().div_duration_f64(Resource::LinkRate.get_acceptable_duration());
+        let is_busy =
+            counters.iter().any(|(it, start)| (it.get_count() - start) as f64 > min_count);
+        Some(speed.history.borrow().find_latest().filter(|_| is_busy).unwrap_or(result))
     }
 
     /// Replaces a bad result by the better of two more, so that no stall or slow peer counts.

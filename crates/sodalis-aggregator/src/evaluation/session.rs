@@ -174,7 +174,7 @@ impl Session {
             let group = self.id.triple.get_peers(self.context.group)[index];
             let queue =
                 send_queues[self.get_position(group)].take().expect("the two groups differ");
-            self.send_messages(attempt.id, group, &attempt.addresses[index], queue)
+            self.send_messages(attempt.id, group, &attempt.addresses[index], queue, is_repeated)
         });
         let engine = self.run_engine(evaluation, channel, is_repeated);
         try_join3(engine, to_next, to_previous).await.map(drop)
@@ -229,6 +229,7 @@ impl Session {
         group: GroupId,
         address: &str,
         mut queue: mpsc::UnboundedReceiver<Bytes>,
+        is_repeated: bool,
     ) -> Result<(), String> {
         let (client, peer) = (&self.context.client, &create_peer(group, address));
         let mut sent_count = 0;
@@ -236,6 +237,9 @@ impl Session {
             let request =
                 DeliverMessages { session_id: self.id, attempt_id, sequence_number: sent_count };
             sent_count += payloads.len() as u64;
+            if !is_repeated {
+                self.context.progress.sent_bytes.add_blobs(&payloads);
+            }
             self.context.progress.record_step();
             async move {
                 let mut backoff = client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);

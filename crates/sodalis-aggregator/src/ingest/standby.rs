@@ -107,6 +107,7 @@ impl Ingest {
             let (peer, blobs) = (create_peer(context.group, &node.address), &shard.shares.blobs);
             let client = &context.client;
             client.call_with_attachments(&peer, &request, blobs.clone(), COPY_TIMEOUT).await?;
+            context.speed.delivered_bytes.add_blobs(blobs);
             *holder.lock() = Some(node);
             Ok(())
         };

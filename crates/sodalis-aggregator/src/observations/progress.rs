@@ -9,10 +9,14 @@ use sodalis_net::timeouts::COUNTERPART_TIMEOUT;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{GroupState, NodeProgress};
 
+use super::speed::ByteCounter;
 use crate::task_monitor::TaskMonitor;
 
 /// Shorter than `compute_stall_timeout`, so that the leader has the report when it replaces a node.
 const HUNG_COMPUTATION_DURATION: Duration = COUNTERPART_TIMEOUT.checked_div(2).unwrap();
+
+/// At 1 Gbit/s, which the sizing guide asks of every node.
+const TRANSFER_NANOS_PER_BYTE: u64 = 8;
 
 #[derive(Default)]
 pub struct EvaluationProgress {
@@ -21,6 +25,8 @@ pub struct EvaluationProgress {
     /// The shards of open epochs whose findings have reached this node.
     reported_shards: Mutex<BTreeSet<(Epoch, usize)>>,
     pub computations: TaskMonitor,
+    /// The circuit messages that first attempts have sent.
+    pub sent_bytes: ByteCounter,
 }
 
 impl EvaluationProgress {
@@ -31,7 +37,10 @@ impl EvaluationProgress {
     pub fn create_report(&self) -> NodeProgress {
         NodeProgress {
             step_count: self.step_count.load(Ordering::Relaxed),
-            busy_time: self.computations.get_busy_time(),
+            busy_time: self.computations.get_busy_time()
+                + Duration::from_nanos(
+                    TRANSFER_NANOS_PER_BYTE * self.sent_bytes.get_count() as u64,
+                ),
             has_hung_computation: self.computations.compute_max_delay() > HUNG_COMPUTATION_DURATION,
         }
     }

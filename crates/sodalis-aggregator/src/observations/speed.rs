@@ -1,12 +1,30 @@
 //! This node's measurements of itself, and the state that selects the next ones.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use sodalis_protocol::epoch::{Measurement, Round, SpeedHistory};
 use tokio::sync::watch;
 
 #[derive(Default)]
+pub struct ByteCounter(AtomicUsize);
+
+impl ByteCounter {
+    pub fn add_blobs(&self, blobs: &[Bytes]) {
+        self.0.fetch_add(blobs.iter().map(Bytes::len).sum(), Ordering::Relaxed);
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Default)]
 pub struct OwnSpeed {
+    /// The shares that have arrived.
+    pub received_bytes: ByteCounter,
+    /// The shares whose copies a standby has confirmed.
+    pub delivered_bytes: ByteCounter,
     pub history: watch::Sender<SpeedHistory>,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.
     pub is_epoch_late: AtomicBool,

@@ -107,6 +107,7 @@ impl ShareStore {
         blobs: Vec<Bytes>,
         origin: Origin,
     ) -> Result<Arc<CheckedShard>, CallError> {
+        self.context.speed.received_bytes.add_blobs(&blobs);
         let ShardMetadata { epoch, configuration_hash: received, .. } = metadata;
         let (consortium, shares) = (self.context.get_consortium(), self.get_epoch_shares(epoch));
         let expected = shares.configuration_hash;

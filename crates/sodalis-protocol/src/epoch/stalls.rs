@@ -24,7 +24,7 @@ const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NodeProgress {
     pub step_count: u64,
-    /// The time since its start in which it had something to compute, other than a repeated attempt.
+    /// The time since its start in which it had something to compute or send, other than a repeated attempt.
     pub busy_time: Duration,
     /// Whether a computation has the input for its next step, and does not complete that step.
     pub has_hung_computation: bool,

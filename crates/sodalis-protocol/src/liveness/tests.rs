@@ -60,6 +60,20 @@ fn silent_group_becomes_the_spare_of_the_epochs_that_have_not_closed() {
 }
 
 #[test]
+fn triple_without_a_returning_group_continues_for_the_closed_epochs_only() {
+    let mut groups = Groups::new();
+    groups.stop_group(C);
+    groups.exchange_reports(AFTER_CLOSE);
+    groups.views.values_mut().for_each(|it| it.own_report.suspected_groups = GroupSet::default());
+    groups.exchange_reports(AFTER_CLOSE);
+    for view in groups.views.values() {
+        let list_excluded = |epoch| view.list_running_triples(epoch).map(Triple::get_excluded);
+        assert_eq!(GroupSet::from_iter(list_excluded(EPOCH))[..], [C, D]);
+        assert!(list_excluded(EPOCH + 1).eq([C]));
+    }
+}
+
+#[test]
 fn one_group_causes_no_silence_delay_or_turn() {
     let mut groups = Groups::new();
     let report = GroupReport {

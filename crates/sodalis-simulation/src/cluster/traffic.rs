@@ -1,5 +1,7 @@
 //! Bounds on the calls and bytes of an epoch, so that amplification fails a run.
 
+use std::collections::BTreeSet;
+
 use sodalis_net::timeouts::COUNT_FRAME_INTERVAL;
 use sodalis_protocol::Party;
 
@@ -42,7 +44,9 @@ impl Cluster {
                     percent,
                 );
                 if percent as f64 > 100.0 * factor {
-                    let largest = by_method.iter().max_by_key(|(_, traffic)| get_amount(traffic));
+                    let amounts = by_method.iter().map(|(method, it)| (get_amount(it), method));
+                    let largest =
+                        Vec::from_iter(BTreeSet::from_iter(amounts).into_iter().rev().take(5));
                     self.world.report_violation(
                         "traffic",
                         format!("{party} sent {amount} {unit} in period {period_index}, {percent}% of a healthy epoch's bound; most in {largest:?}"),
