@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use sodalis_consensus::Replica;
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
+use sodalis_net::time::TimeEstimator;
 use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::acceptance::AcceptanceCertificate;
@@ -19,9 +20,7 @@ use sodalis_sketch::Layout;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::observations::{
-    ClockLimit, DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, VoterClocks,
-};
+use crate::observations::{DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, VoterClocks};
 use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
 use crate::waiting::receive_value;
@@ -41,7 +40,7 @@ pub struct NodeContext {
     pub probes: Probes,
     pub liveness: Liveness,
     pub voter_clocks: VoterClocks,
-    pub clock_limit: ClockLimit,
+    pub time: Mutex<TimeEstimator>,
     pub speed: OwnSpeed,
     pub disk_probe: DiskProbe,
     pub progress: EvaluationProgress,
@@ -117,37 +116,30 @@ impl NodeContext {
         self.replica.propose_records(vec![record]).await.map_err(CallError::from_unavailability)
     }
 
-    /// Returns the Unix time in milliseconds that a majority of the voters' clocks has passed, or
-    /// two other groups' if that is far later. After a suspension it is too early for one round trip,
-    /// so a caller that needs more than a lower bound first awaits `probes::wait_for_current_time`.
-    pub fn get_group_millis(&self) -> Result<u64, CallError> {
+    /// Returns consortium time in Unix milliseconds, once it is known. Seals and votes need it.
+    pub fn find_consortium_millis(&self) -> Option<u64> {
         let consortium = self.get_consortium();
         match consortium.get_latest().timing.clock {
             ClockKind::System => {
-                let status = self.replica.get_status();
-                self.voter_clocks.refresh_stale_time(&status, self.host.get_unix_millis());
-                self.voter_clocks.compute_corrected_millis(&status).ok_or_else(|| {
-                    CallError::from_unavailability("a majority of voters has not answered")
-                })
+                let time = self.time.lock();
+                time.is_synchronized().then(|| time.get_unix_millis())
             }
             ClockKind::Logical => {
                 let start_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
-                Ok(self.replica.get_state().get_logical_millis().max(start_millis))
+                Some(self.replica.get_state().get_logical_millis().max(start_millis))
             }
         }
     }
 
-    /// See [`ClockLimit::limit_millis`].
-    pub fn limit_millis(&self, own_millis: u64) -> u64 {
-        let next_epoch = self.replica.get_state().get_head().next_epoch;
-        let consortium = self.get_consortium();
-        self.clock_limit.limit_millis(own_millis, next_epoch, &consortium)
+    /// Returns the time that the clocks of `group` have passed, if it has reported them.
+    pub fn find_reported_millis(&self, group: GroupId) -> Option<u64> {
+        self.time.lock().find_report(group).map(|(bounds, _)| bounds.get_millis_range()[0])
     }
 
-    /// See [`ClockLimit::compute_lag_millis`].
-    pub fn compute_lag_millis(&self, own_millis: u64) -> u64 {
-        let next_epoch = self.replica.get_state().get_head().next_epoch;
-        self.clock_limit.compute_lag_millis(own_millis, next_epoch, &self.get_consortium())
+    /// Returns consortium time, or the time of this group's voters until that is known.
+    pub fn get_group_millis(&self) -> Result<u64, CallError> {
+        (self.find_consortium_millis().or_else(|| self.find_reported_millis(self.group)))
+            .ok_or_else(|| CallError::from_unavailability("a majority of voters has not answered"))
     }
 
     /// Returns the time until the close of the first epoch that is not final. It is zero while an

@@ -7,6 +7,7 @@ use prometheus_client::registry::Registry;
 use sodalis_consensus::{Replica, ReplicaConfig};
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
+use sodalis_net::time::{TimeEstimator, TimeRole};
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::liveness::LivenessView;
@@ -73,6 +74,7 @@ impl Node {
             group,
             name,
             address,
+            time: TimeEstimator::new(TimeRole::Node, host.get_unix_millis()).into(),
             ticks: TickClock::new(host.get_unix_millis()),
             host,
             client,
@@ -83,7 +85,6 @@ impl Node {
             liveness,
             probes: Default::default(),
             voter_clocks: Default::default(),
-            clock_limit: Default::default(),
             speed: Default::default(),
             disk_probe: Default::default(),
             progress: Default::default(),

@@ -3,6 +3,7 @@
 pub mod groups;
 pub mod ids;
 pub mod rpc;
+pub mod time;
 pub mod trust;
 
 pub use groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Triple};

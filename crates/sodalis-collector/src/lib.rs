@@ -4,7 +4,6 @@
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
 mod arrival_clock;
-mod clock;
 mod collector_list;
 mod config;
 mod epoch_counter;
@@ -41,9 +40,6 @@ use sodalis_host::Host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use clock::{
-    ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
-};
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
 pub use exporter_summary::OtherExporters;
 pub use frames::LinkSettings;
@@ -52,6 +48,7 @@ pub use meter::{TrafficTotals, WatchedSources};
 pub(crate) use metrics::register_health_metrics;
 pub use process::run_collector;
 pub use sink::{Assignment, CountSink};
+pub use sodalis_net::time::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 pub use uplink::{CollectorReplaced, Uplink};
 pub use versions::VersionFollower;
 

@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_host::Host;
+use sodalis_net::time::{TimeEstimator, TimeReport, TimeRole};
 use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT, COUNT_FRAME_INTERVAL,
     COUNT_PRIORITY_DURATION,
@@ -22,7 +23,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
-use crate::clock::RemoteClock;
 use crate::collector_list::CollectorList;
 use crate::frames::FrameSender;
 use crate::intake::{
@@ -54,7 +54,9 @@ struct State {
     sent_watermark: Epoch,
     /// With the incarnation of the gateway that supplied it.
     assignment: Option<(u64, Arc<Assignment>)>,
-    clock: Option<RemoteClock>,
+    clock: TimeEstimator,
+    /// Of the gateway's last report.
+    gateway_accuracy: ClockAccuracy,
     traffic: TrafficTotals,
     health: CollectorHealth,
     /// Why the last frame did not succeed.
@@ -94,7 +96,7 @@ impl State {
 
     /// Returns the epoch of `age_millis` ago.
     fn find_past_epoch(&self, age_millis: u64) -> Option<Epoch> {
-        let millis = self.clock?.get_unix_millis().saturating_sub(age_millis);
+        let millis = self.clock.find_confirmed_millis()?.saturating_sub(age_millis);
         let epoch = self.assignment.as_ref()?.1.timing.get_epoch_at(millis);
         // A correction of the clock does not reopen an epoch.
         Some(epoch.max(self.progress.watermark))
@@ -230,7 +232,8 @@ impl Uplink {
             watermark_time: Instant::now(),
             sent_watermark: Epoch(0),
             assignment: None,
-            clock: None,
+            clock: TimeEstimator::new(TimeRole::Collector, host.get_unix_millis()),
+            gateway_accuracy: ClockAccuracy::Unsynchronized,
             traffic: TrafficTotals::default(),
             health: CollectorHealth::default(),
             failure: Some("the gateway has not answered yet".into()),
@@ -354,12 +357,8 @@ impl Uplink {
                         return CollectorReplaced;
                     }
                     last_sent_at = instant;
-                    let GatewayState { clock, .. } = response;
-                    if clock.accuracy != ClockAccuracy::Unsynchronized {
-                        let millis = clock.unix_millis;
-                        client.add_time_sample(&gateway.party, millis, instant, sent_at.wall_millis);
-                    }
-                    self.handle_gateway_state(response, sent_at, collectors);
+                    self.handle_gateway_state(gateway, response, sent_at, collectors);
+                    client.update_trust_clock(&self.state.lock().clock);
                 },
                 _ = ticks.tick() => calls.push(send_heartbeat()),
             }
@@ -368,6 +367,7 @@ impl Uplink {
 
     fn handle_gateway_state(
         &self,
+        gateway: &Peer,
         response: GatewayState,
         sent_at: LocalTime,
         collectors: &watch::Sender<BTreeSet<Name>>,
@@ -383,8 +383,10 @@ impl Uplink {
         if clock.accuracy != ClockAccuracy::Unsynchronized {
             state.health.discarded_batches +=
                 state.queue.retain_epochs(response.first_usable_epoch..=Epoch(u64::MAX));
-            let wall_millis = self.host.get_unix_millis();
-            state.clock = Some(RemoteClock::add_reading(state.clock, clock, sent_at, wall_millis));
+            let (source, millis_range) = (gateway.party.clone(), [clock.unix_millis; 2]);
+            let report = TimeReport { source, millis_range, sent_at };
+            state.clock.add_report(report, self.host.get_unix_millis(), None);
+            state.gateway_accuracy = clock.accuracy;
         }
     }
 
@@ -469,14 +471,13 @@ async fn fetch_response<R: Rpc>(client: &Client, gateway: &Peer, request: &R) ->
 impl CountSink for Uplink {
     fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
         let state = self.state.lock();
-        Some((state.assignment.as_ref()?.1.clone(), state.clock?.get_unix_millis()))
+        Some((state.assignment.as_ref()?.1.clone(), state.clock.find_confirmed_millis()?))
     }
 
     fn is_time_uncertain(&self) -> bool {
-        let clock = self.state.lock().clock;
-        let wall_millis = self.host.get_unix_millis();
-        clock
-            .is_none_or(|clock| clock.take_reading(wall_millis).accuracy != ClockAccuracy::Accurate)
+        let state = self.state.lock();
+        let reading = state.clock.take_reading(self.host.get_unix_millis());
+        reading.accuracy.min(state.gateway_accuracy) != ClockAccuracy::Accurate
     }
 
     fn push_counts(&self, epoch: Epoch, counts: Counts) {

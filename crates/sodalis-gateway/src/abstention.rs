@@ -16,14 +16,12 @@ const MAX_RETAINED_CAUSE_COUNT: usize = 8640;
 pub enum AbstentionCause {
     #[error("the configuration of that epoch does not list this member")]
     NotMember,
-    #[error("fewer than two groups had reported their time")]
+    #[error("too few groups had confirmed the time")]
     ClockUnknown,
     #[error("the epoch closed before the gateway started, and its disk has no submission for it")]
     ClosedBeforeStart,
     #[error("consortium time stepped during the epoch")]
     ClockStepped,
-    #[error("consortium time is far ahead of both the ledger and this gateway's elapsed time")]
-    CloseUnconfirmed,
     #[error("the sketch was not ready in any of its slots")]
     NotReady,
 }
@@ -72,10 +70,6 @@ impl Gateway {
         }
         tracing::warn!(epoch = epoch.0, "this gateway does not submit: {cause}");
         self.metrics.abstentions.inc();
-        // The groups would not wait for this member when the epoch really closes.
-        if !self.confirm_close(epoch) {
-            return;
-        }
         let (consortium, keyring) = (self.get_consortium(), self.keyring.borrow().clone());
         let abstention = Abstention { epoch, member: self.member.clone() };
         // Signing fails if the configuration lacks this member or its key.

@@ -101,7 +101,7 @@ impl Gateway {
         let (epoch, submission) = (record.epoch, Arc::new(submission));
         let weak_submission = Arc::downgrade(&submission);
         // A later process could not tell shares of a false time from those of their epoch.
-        let is_resumable = self.is_time_confirmed();
+        let is_resumable = *self.has_ledger_confirmed_time.lock();
         let write_files = move |outbox: &Outbox| {
             let record_result = outbox.write_record(change);
             let submission = weak_submission.upgrade().filter(|_| is_resumable);

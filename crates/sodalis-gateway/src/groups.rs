@@ -4,17 +4,17 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use sodalis_collector::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS};
+use sodalis_net::time::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS, TimeReport};
 use sodalis_net::{CallError, Peer};
-use sodalis_protocol::liveness::{GroupReport, Turn, find_silent_groups};
+use sodalis_protocol::liveness::{GroupReport, Turn, find_second_highest, find_silent_groups};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
-use sodalis_protocol::{GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, Party};
 use sodalis_submitter::list_current_peers;
 use tokio::time::sleep;
 
 use super::Gateway;
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Applies while a closed epoch lacks its entry, or this gateway is not in contact.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_POLLS_PER_EPOCH: u32 = 5;
@@ -48,6 +48,9 @@ pub struct GroupHealth {
     /// What the group last reported about itself and the others.
     #[serde(skip)]
     pub report: GroupReport,
+    /// The first epoch without an entry, as the group last reported it.
+    #[serde(skip)]
+    pub next_epoch: Epoch,
 }
 
 impl Gateway {
@@ -75,6 +78,7 @@ impl Gateway {
                 candidates.dedup();
             }
             candidates.retain(|peer| peer.party == Party::Group(group));
+            let request_millis = self.clock.get_unix_millis();
             let result = match node_index.checked_rem(candidates.len()) {
                 Some(index) => self.query_node(group, &candidates[index]).await,
                 None => Err(CallError::from_unavailability("the group has no known node")),
@@ -82,10 +86,14 @@ impl Gateway {
             let Err(error) = result else {
                 failure_count = 0;
                 // A slow node must not make the time uncertain. Its first response includes a handshake.
-                let is_imprecise = self.clock.get_uncertainty_millis(group) > MAX_TIME_ERROR_MILLIS;
+                let is_imprecise =
+                    self.clock.get_estimator().find_report(group).is_none_or(|(bounds, _)| {
+                        let [min, max] = bounds.get_millis_range();
+                        max - min > MAX_TIME_ERROR_MILLIS
+                    });
                 node_index = node_index.wrapping_add(usize::from(is_imprecise && was_imprecise));
                 was_imprecise = is_imprecise && !was_imprecise;
-                self.wait_for_next_poll(poll_interval).await;
+                self.wait_for_next_poll(request_millis, poll_interval).await;
                 continue;
             };
             (node_index, failure_count) = (node_index.wrapping_add(1), failure_count + 1);
@@ -99,17 +107,18 @@ impl Gateway {
     }
 
     /// Between epochs, polls only for an announcement, for the upload's roster, and at the close.
-    async fn wait_for_next_poll(&self, poll_interval: Duration) {
+    async fn wait_for_next_poll(&self, last_request_millis: u64, poll_interval: Duration) {
         let timeout = sleep(MAX_IDLE_POLL_INTERVAL);
         let timing = self.get_consortium().get_latest().timing;
-        let now_millis = self.clock.get_unix_millis();
-        let epoch = timing.get_epoch_at(now_millis);
+        // A poll that was under way at the close does not replace the one that the upload awaits.
+        let last_millis = last_request_millis.min(self.clock.get_unix_millis());
+        let epoch = timing.get_epoch_at(last_millis);
         let poll_millis = [ANNOUNCEMENT_PERCENT, ROSTER_PERCENT]
             .into_iter()
             .map(|percent| {
                 timing.get_start_millis(epoch) + timing.get_epoch_millis() * percent / 100
             })
-            .find(|&poll_millis| now_millis < poll_millis)
+            .find(|&poll_millis| last_millis < poll_millis)
             .unwrap_or(timing.get_close_millis(epoch));
         let idle_wait = async {
             sleep(poll_interval).await;
@@ -132,19 +141,10 @@ impl Gateway {
         if !status.roster.is_well_formed() {
             return Err(CallError::from_invalid_request("the roster is malformed"));
         }
-        let wall_millis = self.host.get_unix_millis();
-        self.clock.add_sample(group, status.get_millis_range(), sent_at, wall_millis);
-        self.client.add_time_sample(
-            &peer.party,
-            status.unix_millis,
-            sent_at.instant,
-            sent_at.wall_millis,
-        );
-        self.epoch_limit.lock().record_status(group, status.head.next_epoch, status.unix_millis);
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
-        let skew_millis =
-            wall_millis as f64 - self.clock.estimate_median_millis(wall_millis) as f64;
-        self.metrics.clock_skew_seconds.set(skew_millis / 1000.0);
+        self.group_health.lock()[group].next_epoch = status.head.next_epoch;
+        let (source, millis_range) = (peer.party.clone(), status.get_millis_range());
+        self.add_time_report(TimeReport { source, millis_range, sent_at });
         sodalis_ledger::register_group_nodes(
             &self.client,
             &self.get_consortium(),
@@ -165,6 +165,7 @@ impl Gateway {
             live_node_count: live_peers.len(),
             configuration_version: status.configuration_version,
             report: status.liveness,
+            next_epoch: status.head.next_epoch,
             ..GroupHealth::default()
         };
         if !std::mem::replace(&mut self.group_health.lock()[group], health).is_reachable {
@@ -186,6 +187,27 @@ impl Gateway {
             self.client.call_rpc(peer, &Announce { epoch }, STATUS_TIMEOUT).await?;
         }
         Ok(())
+    }
+
+    fn add_time_report(&self, report: TimeReport) {
+        let ledger = self.get_consortium().find_ledger_time(self.get_first_undecided_epoch());
+        let wall_millis = self.host.get_unix_millis();
+        self.clock.add_report(report, wall_millis, ledger);
+        let estimator = self.clock.get_estimator();
+        self.client.update_trust_clock(&estimator);
+        *self.has_ledger_confirmed_time.lock() |= estimator.is_synchronized()
+            && ledger.is_none_or(|it| {
+                estimator.get_unix_millis().abs_diff(it.next_close_millis) <= it.max_step_millis
+            });
+        let skew_millis = wall_millis as f64 - estimator.compute_median(wall_millis) as f64;
+        self.metrics.clock_skew_seconds.set(skew_millis / 1000.0);
+    }
+
+    /// Returns the first epoch that neither this gateway's ledger nor two groups show to be final.
+    pub(super) fn get_first_undecided_epoch(&self) -> Epoch {
+        let reported =
+            find_second_highest(self.group_health.lock().iter_values().map(|it| it.next_epoch));
+        reported.unwrap_or_default().max(self.ledger.get_head().next_epoch)
     }
 
     /// Derives the silent groups and the spare from the reports of the reachable groups.

@@ -13,7 +13,6 @@ mod config;
 mod count_baselines;
 mod deadline;
 mod delivery;
-mod epoch_limit;
 mod frontend;
 mod groups;
 mod health;
@@ -45,9 +44,8 @@ use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
 
 pub use abstention::AbstentionCause;
-pub use clock::ConsortiumClock;
+pub use clock::SharedClock;
 pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
-use epoch_limit::EpochLimit;
 pub use frontend::{Frontend, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
@@ -82,8 +80,9 @@ pub struct Gateway {
     consortium: watch::Receiver<Arc<Consortium>>,
     settings: SubmissionSettings,
     retention: Duration,
-    clock: ConsortiumClock,
-    epoch_limit: Mutex<EpochLimit>,
+    clock: SharedClock,
+    /// Whether the ledger has been current by `clock`. Until then, the time rests on wall clocks alone.
+    has_ledger_confirmed_time: Mutex<bool>,
     ledger: Ledger,
     outbox: Outbox,
     uploader: Uploader,
@@ -138,8 +137,8 @@ impl Gateway {
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
-            clock: ConsortiumClock::new(host.get_unix_millis()),
-            epoch_limit: Mutex::new(EpochLimit::new(host.get_unix_millis())),
+            clock: SharedClock::new(host.get_unix_millis()),
+            has_ledger_confirmed_time: Mutex::default(),
             group_health: Mutex::new(PerGroup::from_fn(groups, |_| GroupHealth::default())),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
@@ -200,7 +199,7 @@ impl Gateway {
         Ok(())
     }
 
-    pub fn get_clock(&self) -> &ConsortiumClock {
+    pub fn get_clock(&self) -> &SharedClock {
         &self.clock
     }
 

@@ -117,17 +117,26 @@ impl Gateway {
             && epoch >= consortium.get_genesis().next_epoch;
         // After a step back, the time before it belongs to an epoch that is yet to be counted.
         // Before a step forward, the intake has discarded counts of the epochs that the step skips.
-        let has_stepped = self.clock.get_last_step().is_some_and(|[before, after]| {
-            let [first, last] = [before.min(after), after].map(|it| consortium.get_epoch_at(it));
-            (first..=last).contains(&epoch)
-        });
+        let has_stepped =
+            self.clock.get_estimator().get_last_step().is_some_and(|[before, after]| {
+                let [first, last] =
+                    [before.min(after), after].map(|it| consortium.get_epoch_at(it));
+                (first..=last).contains(&epoch)
+            });
         let causes = [
             (AbstentionCause::NotMember, !is_member),
             (AbstentionCause::ClosedBeforeStart, epoch < self.get_start_epoch()),
             (AbstentionCause::ClockStepped, has_stepped || is_submitted),
-            (AbstentionCause::CloseUnconfirmed, !self.confirm_close(epoch)),
         ];
         causes.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
+    }
+
+    /// Waits until consortium time reaches `unix_millis`, or steps back so far that the groups
+    /// refuse `epoch` as not open yet.
+    pub(super) async fn sleep_until_or_step_back(&self, unix_millis: u64, epoch: Epoch) {
+        let timing = self.get_consortium().get_configuration(epoch).timing;
+        let is_too_early = |now_millis| timing.get_epoch_at(now_millis) + 1 < epoch;
+        self.clock.sleep_until_or(unix_millis, is_too_early).await;
     }
 
     /// Waits until `lead_millis` before the close of `epoch`, and returns it. After a long pause or

@@ -1,6 +1,7 @@
 //! Runs one epoch's [`ScheduledUpload`]: its timer, its builds and its uploads.
 //!
-//! The timer never waits for a report, the compute threads, the network or the disk.
+//! The timer never waits for a report, the compute threads, the network or the disk. Only the header
+//! waits, until two groups have confirmed the time of the close.
 
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
 use sodalis_collector::intake::ClosedEpoch;
+use sodalis_net::time::MAX_TIME_ERROR_MILLIS;
 use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::{Epoch, Gap, Loss, LossCause};
 use sodalis_sketch::Parallelism;
@@ -22,7 +24,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Gateway;
 use super::abstention::AbstentionCause;
 use super::delivery::ReceiptStream;
+use super::groups::STATUS_TIMEOUT;
 use super::priority_sources::prioritize_new_sources;
+
+/// The poll at a close can precede it by this much, if the estimate of the time changes in between.
+const CLOSE_POLL_TOLERANCE: Duration = Duration::from_millis(10);
 
 /// What an upload needs that does not depend on the report.
 pub(super) struct PreparedUpload {
@@ -181,7 +187,9 @@ impl Gateway {
                 match action {
                     UploadAction::Send(UploadPart { shard_index, shard, completion }) => {
                         sender.send_shard(shard_index, shard);
-                        if let Some(built) = completion {
+                        if let Some(mut built) = completion {
+                            self.wait_for_close_reports(close_time, &mut receipts).await;
+                            self.mark_late_close(builder, close_time, &mut built)?;
                             sender.send_header(built.submission.header.clone());
                             if !is_late {
                                 *self.missed_late_slot_count.lock() = 0;
@@ -201,10 +209,41 @@ impl Gateway {
         Err(AbstentionCause::NotReady)
     }
 
+    /// Waits for two answers to the poll at the close, which normally precede the last slot.
+    async fn wait_for_close_reports(&self, close_time: Instant, receipts: &mut ReceiptStream) {
+        tokio::select! {
+            biased;
+            () = self.clock.wait_for_reports(close_time - CLOSE_POLL_TOLERANCE) => {}
+            () = sleep_until(close_time + STATUS_TIMEOUT) => {}
+            Some(_) = receipts.next() => {}
+        }
+    }
+
+    /// Marks `built` as partial if two groups prove that the epoch had closed before `close_time`.
+    /// Nothing else shows a pause that stopped both clocks of this machine.
+    fn mark_late_close(
+        &self,
+        builder: &SubmissionBuilder,
+        close_time: Instant,
+        built: &mut BuiltSubmission,
+    ) -> Result<(), AbstentionCause> {
+        if self.has_stepped_forward(builder.epoch) {
+            return Err(AbstentionCause::ClockStepped);
+        }
+        let reached_millis = self.clock.find_reached_millis();
+        let close_millis = builder.consortium.get_close_millis(builder.epoch);
+        let expected_millis = close_millis + close_time.elapsed().as_millis() as u64;
+        if reached_millis <= Some(expected_millis + MAX_TIME_ERROR_MILLIS) {
+            return Ok(());
+        }
+        (builder.add_loss(built, LossCause::ClockStepped, &self.keyring.borrow()))
+            .map_err(|_| AbstentionCause::ClockStepped)
+    }
+
     /// Returns whether the time has stepped forward since the start of `epoch`. If both clocks of
     /// the machine had stopped, only the poll at the close shows that this close was too late.
     fn has_stepped_forward(&self, epoch: Epoch) -> bool {
-        self.clock.get_last_step().is_some_and(|[before, after]| {
+        self.clock.get_estimator().get_last_step().is_some_and(|[before, after]| {
             before < after && self.get_consortium().get_epoch_at(before) >= epoch
         })
     }
@@ -212,7 +251,7 @@ impl Gateway {
     /// A step of the clock moves records to other epochs, or follows a suspension of the machine.
     fn find_clock_loss(&self, builder: &SubmissionBuilder) -> Option<Loss> {
         let SubmissionBuilder { consortium, epoch, .. } = builder;
-        let [_, step_millis] = self.clock.get_last_step()?;
+        let [_, step_millis] = self.clock.get_estimator().get_last_step()?;
         let first_epoch = consortium.get_configuration(*epoch).get_first_input_epoch(*epoch);
         (consortium.get_epoch_at(step_millis) >= first_epoch).then(|| LossCause::WindowGap.into())
     }

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_base::rpc::{Access, Lane, Rpc, decode_value};
 use sodalis_base::{GroupId, Party};
-use tokio::time::Instant;
 
 use crate::candidates::CallStatistics;
 use crate::message::count_bytes;
 use crate::paths::{DegradedPath, NodeAddress, PathSelector};
+use crate::time::TimeEstimator;
 use crate::time_budget::{TimeBudget, run_within_budget};
 use crate::tls::{ExpiredCertificate, TrustClock};
 use crate::{Backoff, CallError, Message, Peer, Request};
@@ -95,24 +95,12 @@ impl Client {
         self.transport.find_path_selector().map_or(Vec::new(), PathSelector::list_degraded_paths)
     }
 
-    /// See [`TrustClock::add_sample`].
-    pub fn add_time_sample(
-        &self,
-        party: &Party,
-        remote_millis: u64,
-        sent_at: Instant,
-        wall_millis: u64,
-    ) {
-        if let Some(clock) = self.transport.find_trust_clock() {
-            clock.add_sample(party, remote_millis, sent_at.into_std(), wall_millis);
-        }
-    }
-
-    /// See [`TrustClock::wait_for_step`].
-    pub async fn wait_for_clock_step(&self) {
-        match self.transport.find_trust_clock() {
-            Some(clock) => clock.wait_for_step().await,
-            None => std::future::pending().await,
+    /// Gives the [`TrustClock`] the time of `estimator`, if that is confirmed.
+    pub fn update_trust_clock(&self, estimator: &TimeEstimator) {
+        if let Some(clock) = self.transport.find_trust_clock()
+            && let Some(unix_millis) = estimator.find_confirmed_millis()
+        {
+            clock.set_consortium_time(unix_millis);
         }
     }
 

@@ -168,9 +168,9 @@ pub const STATEMENT_TIMEOUT: Duration = from_millis(2_000);
 /// Replaces `STATEMENT_INTERVAL` while no epoch is open and every voter has confirmed them.
 pub const IDLE_STATEMENT_INTERVAL: Duration = from_millis(4_000);
 assert_increasing!(STATEMENT_INTERVAL, STATEMENT_TIMEOUT, IDLE_STATEMENT_INTERVAL);
-/// How often a voter asks for the other groups' time while that limits its own.
+/// How often a node asks for the groups' times while its estimate is uncertain.
 pub const CLOCK_POLL_INTERVAL: Duration = from_millis(1_000);
-/// The same while it does not.
+/// The same while it is accurate.
 pub const IDLE_CLOCK_POLL_INTERVAL: Duration = from_millis(5_000);
 /// How often a leader sends its report to the other groups' voters between epochs. Around a close, it
 /// uses `PROBE_INTERVAL`. A voter that has not answered for `PROBE_TIMEOUT` counts as down.

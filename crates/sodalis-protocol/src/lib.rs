@@ -31,4 +31,5 @@ pub use signing::{
 pub use sodalis_base::groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Triple};
 use sodalis_base::ids;
 pub use sodalis_base::rpc;
+pub use sodalis_base::time::LedgerTime;
 pub use trust::TrustedHistories;

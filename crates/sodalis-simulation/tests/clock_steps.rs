@@ -1,5 +1,5 @@
-//! Gateways follow two groups whose clocks are wrong. After the correction, the epochs of the false
-//! time count their own records.
+//! Steps of the clocks of several groups. After the correction, the epochs of the false time count
+//! their own records.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
+use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, run_simulation};
 use tokio::time::sleep;
 
@@ -155,9 +156,7 @@ fn gateway_that_is_down_at_the_correction_resends_no_submission_of_the_false_tim
     });
 }
 
-/// Known issue: these parties see the same as after a start with clocks that are ahead.
 #[test]
-#[should_panic(expected = "the outage has no results")]
 fn two_groups_and_one_gateway_fail_the_epochs_of_an_outage() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -175,9 +174,7 @@ fn two_groups_and_one_gateway_fail_the_epochs_of_an_outage() {
     });
 }
 
-/// Known issue: a gateway sees the same if its own clock and those of two groups are ahead.
 #[test]
-#[should_panic(expected = "the gateways do not submit")]
 fn gateways_that_start_during_a_stall_submit_although_one_group_is_behind() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -201,16 +198,12 @@ fn gateways_that_start_during_a_stall_submit_although_one_group_is_behind() {
     });
 }
 
-/// The gateways follow the step, and upload for none of the epochs that it skips.
 #[test]
 fn gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahead() {
     assert_traffic_within_bound(&[(18, true), (18, false)]);
 }
 
-/// A known issue: groups whose clocks are corrected seconds after a close refuse each shard repeatedly,
-/// and then need it.
 #[test]
-#[should_panic(expected = "of a healthy epoch's bound")]
 fn gateway_sends_at_most_four_times_its_traffic_if_clocks_are_corrected_after_a_close() {
     assert_traffic_within_bound(
         &[(4, true), (7, false), (13, true), (8, false), (8, false)].repeat(3),
@@ -290,9 +283,8 @@ fn node_tells_a_suspension_from_a_step_of_its_wall_clock_before_it_reports_the_t
     });
 }
 
-/// Known issue: the non-voter sees the same if both of its clocks stop, which nothing local shows.
+/// The non-voter sees the same if both of its clocks stop, which nothing local shows.
 #[test]
-#[should_panic(expected = "reports a wrong time")]
 fn node_whose_clocks_both_stop_reports_the_right_time() {
     run_simulation(0, async |world| {
         let shape = ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST };
@@ -303,5 +295,22 @@ fn node_whose_clocks_both_stop_reports_the_right_time() {
             voter.conditions.send_modify(|it| it.clock_offset_millis = 300);
         }
         assert_reported_time(&cluster, learners, 0, 300).await;
+    });
+}
+
+#[test]
+fn nodes_report_a_step_of_their_clocks_at_once_beside_a_hung_voter() {
+    [30, 300, 5000].into_par_iter().for_each(|step_millis| {
+        run_simulation(0, async |world| {
+            let shape = ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST };
+            let cluster = Cluster::start_machines(&world, shape);
+            cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+            let (hung_voter, nodes) = cluster.nodes.a.split_first().unwrap();
+            tokio::join!(
+                biased;
+                Fault::Pause.inject_into(hung_voter, Duration::from_secs(10)),
+                assert_reported_time(&cluster, nodes, step_millis, step_millis)
+            );
+        });
     });
 }

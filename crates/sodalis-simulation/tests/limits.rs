@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use sodalis_collector::{ClockAccuracy, ClockReading, LocalTime};
-use sodalis_gateway::ConsortiumClock;
+use sodalis_net::time::{
+    ClockAccuracy, ClockReading, LocalTime, TimeEstimator, TimeReport, TimeRole,
+};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupSet};
+use sodalis_protocol::{Epoch, GroupSet, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
 use sodalis_simulation::world::run_simulation;
 
@@ -41,10 +42,12 @@ async fn wrong_wall_clock_with_a_matching_path_delay_is_wrong_by_that_delay() {
     const DELAY_MILLIS: u64 = 400;
     // The wall clock is behind by the delay of the responses.
     let sent_at = LocalTime::new(START_MILLIS - DELAY_MILLIS);
-    let clock = ConsortiumClock::new(sent_at.wall_millis);
+    let mut clock = TimeEstimator::new(TimeRole::Gateway, sent_at.wall_millis);
     tokio::time::advance(Duration::from_millis(DELAY_MILLIS)).await;
     for group in GroupSet::THREE {
-        clock.add_sample(group, [START_MILLIS; 2], sent_at, START_MILLIS);
+        let report =
+            TimeReport { source: Party::Group(group), millis_range: [START_MILLIS; 2], sent_at };
+        clock.add_report(report, START_MILLIS, None);
     }
     let ClockReading { unix_millis, accuracy, .. } = clock.take_reading(START_MILLIS);
     let error_millis = unix_millis.abs_diff(START_MILLIS + DELAY_MILLIS);

@@ -91,6 +91,22 @@ impl SubmissionBuilder {
         key.ok_or(SignatureError::MissingKey { signer, epoch })
     }
 
+    /// Adds `cause` to a submission whose header has not been sent, and signs it again.
+    pub fn add_loss(
+        &self,
+        built: &mut BuiltSubmission,
+        cause: LossCause,
+        keyring: &Keyring,
+    ) -> Result<(), SignatureError> {
+        let Self { consortium, member, epoch, .. } = self;
+        let BuiltSubmission { submission, record, .. } = built;
+        let (shards, gap) = (submission.shards.clone(), submission.header.gap.max(cause.get_gap()));
+        *submission = Submission::from_shards(consortium, keyring, member, *epoch, shards, gap)?;
+        record.submission_id = submission.id;
+        record.losses.insert(cause.into());
+        Ok(())
+    }
+
     /// Builds a submission of `report`, with new table seeds and shares in each call. Then
     /// updates `baselines`.
     pub fn build_parts(

@@ -1,4 +1,4 @@
-//! Asks the other groups for their times.
+//! Collects the groups' times for this node's estimator, and for a restart of its replica.
 
 use std::sync::Arc;
 
@@ -7,12 +7,16 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::ConfirmedClock;
 use sodalis_host::Host;
-use sodalis_net::timeouts::{CLOCK_POLL_INTERVAL, IDLE_CLOCK_POLL_INTERVAL, PROBE_INTERVAL};
+use sodalis_net::time::{ClockAccuracy, LocalTime, TimeReport};
+use sodalis_net::timeouts::{
+    CLOCK_POLL_INTERVAL, IDLE_CLOCK_POLL_INTERVAL, PROBE_INTERVAL, PROBE_TIMEOUT,
+};
 use sodalis_net::{CallError, Caller, Client};
+use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::restart::confirm_time;
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Consortium, GroupId};
+use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -70,54 +74,82 @@ async fn query_confirmed_time(
         times.sort_unstable();
         times.get(times.len() / 2).copied()
     };
-    let groups = consortium.get_groups();
+    let groups = consortium
+        .get_configuration(consortium.get_epoch_at(own_millis))
+        .get_groups()
+        .with(own_group);
     let times = join_all(groups.without(own_group).into_iter().map(query_group)).await;
     confirm_time(times.into_iter().flatten().chain([own_millis]), groups)?
         .checked_add(get_elapsed_millis())
 }
 
-/// Every voter polls, so that a new leader has samples, and open connections to the other groups.
-/// A learner polls after a step of its clock, to learn the time at which to verify certificates.
-pub async fn poll_other_groups(context: Arc<NodeContext>) {
-    let mut statuses = context.replica.watch_status();
-    loop {
-        tokio::select! {
-            biased;
-            status = statuses.wait_for(|it| it.is_voter(&context.name)) => if status.is_err() {
-                return;
-            },
-            () = context.client.wait_for_clock_step() => {}
+/// Returns the bounds on the time that the wall clocks of most of this group's voters have passed.
+pub async fn measure_group_time(context: &NodeContext) -> Result<[u64; 2], CallError> {
+    if context.get_consortium().get_latest().timing.clock == ClockKind::Logical {
+        return Ok([context.get_group_millis()?; 2]);
+    }
+    let timeout = PROBE_TIMEOUT + context.compute_load_allowance();
+    let status = context.replica.get_status();
+    let queries = status.members.iter().filter(|node| node.is_voter).map(|voter| {
+        let (client, peer) = (context.client.clone(), create_peer(context.group, &voter.address));
+        let own_host = (voter.name == context.name).then(|| context.host.clone());
+        async move {
+            match own_host {
+                Some(host) => Some(host.get_unix_millis()),
+                None => client.call_rpc(&peer, &GetWallTime, timeout).await.ok(),
+            }
         }
-        let is_limiting =
-            context.get_group_millis().is_ok_and(|millis| context.limit_millis(millis) < millis);
-        let awaits_confirmation =
-            context.replica.get_state().get_fence().find_end_epoch().is_none();
-        let is_due = |group: &GroupId| {
-            let age = context.clock_limit.find_sample_age(*group);
-            is_limiting
-                || awaits_confirmation
-                || age.is_none_or(|it| it >= IDLE_CLOCK_POLL_INTERVAL)
-        };
-        let groups = context.list_other_groups().into_iter().filter(is_due);
-        let polls = groups.map(|group| poll_group(&context, group));
-        let poll_groups = async {
-            join_all(polls).await;
-            context.clock_limit.finish_poll();
-        };
-        let interval = if awaits_confirmation { PROBE_INTERVAL } else { CLOCK_POLL_INTERVAL };
-        tokio::join!(poll_groups, sleep(interval));
+    });
+    let measurement = context.voter_clocks.measure_time(queries);
+    (measurement.await.map(|bounds| bounds.get_millis_range()))
+        .ok_or_else(|| CallError::from_unavailability("a majority of the voters does not answer"))
+}
+
+pub async fn poll_group_times(context: Arc<NodeContext>) {
+    let _ = context.replica.watch_status().wait_for(|status| !status.members.is_empty()).await;
+    join_all(GroupSet::FOUR.into_iter().map(|group| poll_periodically(&context, group))).await;
+}
+
+async fn poll_periodically(context: &NodeContext, group: GroupId) {
+    loop {
+        let wall_millis = context.host.get_unix_millis();
+        let accuracy = context.time.lock().take_reading(wall_millis).accuracy;
+        let is_urgent = context.find_consortium_millis().is_none()
+            || context.replica.get_state().get_fence().find_end_epoch().is_none();
+        let age = context.time.lock().find_report(group).map(|(_, sent_at)| sent_at.elapsed());
+        let next_poll = sleep(if is_urgent { PROBE_INTERVAL } else { CLOCK_POLL_INTERVAL });
+        if is_urgent
+            || accuracy != ClockAccuracy::Accurate
+            || age.is_none_or(|age| age >= IDLE_CLOCK_POLL_INTERVAL)
+        {
+            poll_group(context, group).await;
+        }
+        next_poll.await;
     }
 }
 
 async fn poll_group(context: &NodeContext, group: GroupId) {
-    let poll_node = async |peer| {
-        let (sent_at, wall_millis) = (Instant::now(), context.host.get_unix_millis());
-        if let Ok(status) =
-            context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await
-        {
-            context.clock_limit.add_sample(group, status.unix_millis);
-            context.client.add_time_sample(&peer.party, status.unix_millis, sent_at, wall_millis);
-        }
+    let sent_at = LocalTime::new(context.host.get_unix_millis());
+    let add_report = |millis_range| {
+        let ledger = context.get_consortium().find_ledger_time(context.get_final_head().next_epoch);
+        let report = TimeReport { source: Party::Group(group), millis_range, sent_at };
+        let mut time = context.time.lock();
+        time.add_report(report, context.host.get_unix_millis(), ledger);
+        context.client.update_trust_clock(&time);
     };
-    join_all(context.list_voters(group).into_iter().map(poll_node)).await;
+    let poll_voter = async |peer| {
+        let status = context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await;
+        status.map(|status| add_report(status.get_millis_range()))
+    };
+    if group == context.group {
+        let _ = measure_group_time(context).await.map(add_report);
+    } else if context.list_other_groups().contains(&group) {
+        let mut voters = Vec::from_iter(context.list_voters(group));
+        // A voter asks them all, so that it has open connections when it becomes the leader.
+        if !context.replica.get_status().is_voter(&context.name) && !voters.is_empty() {
+            let index = context.host.generate_public_random() as usize % voters.len();
+            voters = vec![voters.swap_remove(index)];
+        }
+        join_all(voters.into_iter().map(poll_voter)).await;
+    }
 }

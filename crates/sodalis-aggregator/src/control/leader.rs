@@ -111,14 +111,14 @@ async fn propose_records(
         let times = context
             .get_group_millis()
             .ok()
-            .map(|unix_millis| (unix_millis, context.limit_millis(unix_millis)));
+            .map(|unix_millis| (unix_millis, context.find_consortium_millis().unwrap_or(0)));
         let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
         let planner = Planner {
             group: context.group,
             consortium: &consortium,
             state: &state,
             store: &StatementStore::default(),
-            unix_millis: times.map_or(0, |(_, limited_millis)| limited_millis),
+            unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
             leadership_millis: elected_at.elapsed().as_millis() as u64,
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
@@ -147,12 +147,13 @@ async fn propose_records(
             false => Vec::new(),
         };
         // A version that the consortium has refused must not reach the roster, which never drops one.
-        if let Some((unix_millis, limited_millis)) = times
+        if let Some((unix_millis, consortium_millis)) = times
             && context.check_past_versions().is_ok()
         {
             let status = context.replica.get_status();
             // The first roster precedes any contact with another group.
-            let roster_millis = if limited_millis == 0 { unix_millis } else { limited_millis };
+            let roster_millis =
+                if consortium_millis == 0 { unix_millis } else { consortium_millis };
             let (mut observations, now) =
                 (context.probes.list_observations(&status), elected_at.elapsed());
             detect_stalls(context, &state, &mut stalls, &mut observations, now);
@@ -177,10 +178,10 @@ async fn propose_records(
             roster.iter().for_each(|roster| log_node_changes(committed, roster));
             records.extend(roster.map(|roster| Record::SetRoster { group: context.group, roster }));
             records.extend(plan_compaction(context, &state, &status));
-            records.extend(plan_fence_end(context, &state, limited_millis, now));
+            records.extend(plan_fence_end(context, &state, consortium_millis, now));
             let planner =
                 Planner { store: &store_changes.borrow_and_update(), queue: &queue, ..planner };
-            if limited_millis > 0
+            if consortium_millis > 0
                 && let Some(timeline) = recorder.observe_planner(&planner)
             {
                 tracing::debug!(epoch = %timeline.epoch, stages = ?timeline.stage_millis, "final");

@@ -8,7 +8,7 @@ use sodalis_protocol::epoch::{Abstain, GroupState, Record, Roster};
 use sodalis_protocol::member_api::{AdvanceClock, Announce, GetGroupStatus, GroupStatus};
 use sodalis_protocol::{Consortium, Epoch, Name, Party};
 
-use super::probes::wait_for_current_time;
+use super::clock_polls::measure_group_time;
 use crate::context::NodeContext;
 
 pub async fn get_group_status(
@@ -16,27 +16,20 @@ pub async fn get_group_status(
     caller: Caller,
     _: GetGroupStatus,
 ) -> Result<GroupStatus, CallError> {
-    wait_for_current_time(&context).await?;
-    let (state, consortium) = (context.get_current_state()?, context.get_consortium());
+    context.get_current_state()?;
     context.check_freshness()?;
-    let (group_millis, status) = (context.get_group_millis()?, context.replica.get_status());
-    // Only the voters' own clocks are evidence for the callers, who compare the groups.
-    let (unix_millis, [min_millis, max_millis]) =
-        (context.voter_clocks.compute_majority_millis(&status))
-            .zip(context.voter_clocks.compute_majority_range(&status))
-            .filter(|_| consortium.get_latest().timing.clock == ClockKind::System)
-            .unwrap_or((group_millis, [group_millis; 2]));
+    // A group reports only its voters' own clocks, so that no estimate depends on another.
+    let [min_millis, max_millis] = measure_group_time(&context).await?;
+    let (state, consortium) = (context.get_current_state()?, context.get_consortium());
+    let group_millis = context.find_consortium_millis().unwrap_or(min_millis);
     let epoch_to_announce = match &caller.party {
         Party::Member(member) => find_epoch_to_announce(&state, &consortium, member, group_millis),
         Party::Group(_) => None,
     };
     let liveness = context.liveness.get_view();
     Ok(GroupStatus {
-        unix_millis,
-        error_millis: [
-            unix_millis.saturating_sub(min_millis),
-            max_millis.saturating_sub(unix_millis),
-        ],
+        unix_millis: min_millis,
+        error_millis: [0, max_millis - min_millis],
         roster: Roster::clone(state.get_roster(context.group)),
         leader: context.replica.get_status().leader,
         head: std::cmp::max_by_key(state.get_head(), context.ledger.get_head(), |it| it.next_epoch),
@@ -72,7 +65,6 @@ pub async fn announce_member(
     caller: Caller,
     Announce { epoch }: Announce,
 ) -> Result<(), CallError> {
-    wait_for_current_time(&context).await?;
     let (state, member) = (context.get_current_state()?, check_member(&context, caller, epoch)?);
     let is_open = state.get_window().contains(&epoch) && !state.is_sealed(epoch);
     if is_open && !state.is_expected(epoch, &member) {
@@ -86,7 +78,6 @@ pub async fn record_abstention(
     caller: Caller,
     Abstain(abstention): Abstain,
 ) -> Result<(), CallError> {
-    wait_for_current_time(&context).await?;
     let (state, epoch) = (context.get_current_state()?, abstention.epoch);
     let member = check_member(&context, caller, epoch)?;
     if member != abstention.member {

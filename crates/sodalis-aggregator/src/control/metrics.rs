@@ -33,9 +33,9 @@ impl Collector for ControlMetrics {
                 .unwrap_or(f64::NAN)
         };
         let group_millis = context.get_group_millis();
-        let other_millis = context.clock_limit.find_other_millis();
-        let median_millis = (group_millis.clone())
-            .map(|own| other_millis.map_or(own, |[earlier, later]| own.clamp(earlier, later)));
+        let wall_millis = context.host.get_unix_millis();
+        let median_millis =
+            group_millis.clone().map(|_| context.time.lock().compute_median(wall_millis));
         let weight = roster.weights.values().next_back().and_then(|last| last.get(&context.name));
         let gauges = [
             ("raft_is_leader", "Whether this node leads its group", f64::from(status.is_leader)),
@@ -72,7 +72,7 @@ impl Collector for ControlMetrics {
             (
                 "clock_skew_seconds",
                 "How far this node's clock is ahead of the median of the groups'",
-                compute_seconds_since(Ok(context.host.get_unix_millis()), median_millis),
+                compute_seconds_since(Ok(wall_millis), median_millis),
             ),
             (
                 "ledger_missing_bodies",

@@ -66,7 +66,7 @@ pub fn start_control_plane(
     tasks.spawn(health::log_failed_epochs(context.clone()));
     tasks.spawn(health::record_ledger_progress(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
-    tasks.spawn(clock_polls::poll_other_groups(context.clone()));
+    tasks.spawn(clock_polls::poll_group_times(context.clone()));
     tasks.spawn(liveness::maintain_view(context.clone()));
     let collected_fence = watch::Sender::default();
     tasks.spawn(restart::collect_final_entries(context.clone(), collected_fence.clone()));

@@ -1,27 +1,27 @@
-//! Periodic probes within a group, which yield liveness and the group's clock.
+//! Periodic probes within a group, which yield each node's liveness and condition.
 //!
 //! The leader probes every node, and often while an epoch is in progress. The others probe only the
-//! voters, for their clocks. A probe is a long poll, so a node that crashes fails it at once.
+//! voters. A probe is a long poll, so a node that crashes fails it at once.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join, join_all, select_ok};
+use futures::future::{join_all, select_ok};
 use serde::{Deserialize, Serialize};
 use sodalis_consensus::{GroupNode, ReplicaStatus};
 use sodalis_net::timeouts::{
     IDLE_PROBE_INTERVAL, LATE_PROBE_TIMEOUT, LEARNER_PROBE_INTERVAL, MIN_HEDGE_DELAY,
     PREDECESSOR_PROBE_TIMEOUT, PROBE_INTERVAL, PROBE_TIMEOUT,
 };
-use sodalis_net::{CallError, Caller, LocalTime, Peer};
+use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::Name;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::context::{NodeContext, create_peer};
-use crate::observations::{ClockReading, NodeCondition};
+use crate::observations::NodeCondition;
 
 /// With 20% loss each way, a probe and this many more are all late once in 200 times.
 const HEDGED_PROBE_COUNT: u32 = 3;
@@ -45,7 +45,6 @@ struct LeaderView {
 pub struct ProbeResponse {
     /// Another node may have taken over the address of the probed one.
     name: Name,
-    clock: ClockReading,
     condition: NodeCondition,
 }
 
@@ -68,7 +67,6 @@ async fn create_response(
     context: &NodeContext,
     Probe { delay, leader_view }: Probe,
 ) -> ProbeResponse {
-    let start_time = Instant::now();
     if let Some(view) = leader_view {
         context.speed.was_epoch_slow.store(view.was_epoch_slow, Ordering::Relaxed);
     }
@@ -84,10 +82,6 @@ async fn create_response(
             },
         }
     }
-    let unix_millis = context.host.get_unix_millis();
-    let (hold_duration, lag_millis) =
-        (start_time.elapsed(), context.compute_lag_millis(unix_millis));
-    let clock = ClockReading { unix_millis, lag_millis, hold_duration };
     let condition = NodeCondition {
         is_caught_up: context.replica.get_status().is_caught_up,
         is_ready: context.check_readiness().is_ok(),
@@ -96,7 +90,7 @@ async fn create_response(
         next_stored_epoch: context.ledger.get_next_saved_epoch(),
         speed: context.speed.history.borrow().clone(),
     };
-    ProbeResponse { name: context.name.clone(), clock, condition }
+    ProbeResponse { name: context.name.clone(), condition }
 }
 
 pub async fn probe_nodes(context: Arc<NodeContext>) {
@@ -107,7 +101,6 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
         let targets = members.iter().filter(|node| is_leader || node.is_voter);
         let is_target = |name: &Name| targets.clone().any(|node| node.name == *name);
         context.probes.reset_targets(is_target);
-        context.voter_clocks.reset_targets(is_target);
         let is_voter = members.iter().any(|node| node.is_voter && node.name == context.name);
         let get_interval = || match (is_leader, is_voter) {
             (true, _) => compute_leader_interval(&context),
@@ -124,8 +117,6 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
                 if is_predecessor { PREDECESSOR_PROBE_TIMEOUT } else { PROBE_TIMEOUT },
             )
         });
-        let voters = members.iter().filter(|node| node.is_voter);
-        let refreshes = voters.map(|voter| refresh_clock(&context, voter));
         let mut note_leader = |leader: &Option<Name>| {
             if leader.as_ref().is_some_and(|name| *name != context.name) {
                 other_leader.clone_from(leader);
@@ -141,7 +132,7 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
             changed = change => if changed.is_err() {
                 return;
             },
-            _ = join(join_all(probes), join_all(refreshes)), if !members.is_empty() => {}
+            _ = join_all(probes), if !members.is_empty() => {}
         }
     }
 }
@@ -167,7 +158,6 @@ async fn probe_node(
             roster_generation: context.get_own_roster().generation,
             was_epoch_slow: context.speed.was_epoch_slow.load(Ordering::Relaxed),
         });
-        let sent_at = LocalTime::new(context.host.get_unix_millis());
         let response = if node.name == context.name {
             Some(create_response(context, Probe { delay, leader_view }).await)
         } else {
@@ -200,14 +190,8 @@ async fn probe_node(
         };
         timeout = PROBE_TIMEOUT;
         failure_time = response.is_none().then(Instant::now).or(failure_time);
-        if let Some(response) = &response {
-            let wall_millis = context.host.get_unix_millis();
-            context.voter_clocks.record_reading(&node.name, response.clock, sent_at, wall_millis);
-        }
         context.probes.record_result(&node.name, response.map(|response| response.condition));
-        let is_live = context.probes.find_liveness(&node.name) == Some(true);
-        context.voter_clocks.record_liveness(&node.name, is_live);
-        if is_live {
+        if context.probes.find_liveness(&node.name) == Some(true) {
             delay = get_interval();
         } else {
             delay = Duration::ZERO;
@@ -223,52 +207,6 @@ async fn wait_for_early_timeout(context: &NodeContext, delay: Duration) {
     if !context.speed.is_epoch_late.swap(false, Ordering::Relaxed) {
         std::future::pending().await
     }
-}
-
-/// Serves the requests for a new sample beside the periodic probe, which `voter` holds for seconds.
-async fn refresh_clock(context: &NodeContext, voter: &GroupNode) {
-    let NodeContext { voter_clocks, host, .. } = context;
-    let peer = create_peer(context.group, &voter.address);
-    let mut requests = voter_clocks.requests.subscribe();
-    while requests.changed().await.is_ok() {
-        let sent_at = LocalTime::new(host.get_unix_millis());
-        let clock = voter_clocks.find_sample(&voter.name);
-        if clock.is_none_or(|clock| clock.get_suspended_millis(sent_at.wall_millis) == 0) {
-            continue;
-        }
-        let response = if voter.name == context.name {
-            Some(create_response(context, Probe { delay: Duration::ZERO, leader_view: None }).await)
-        } else {
-            timeout(PROBE_TIMEOUT, repeat_overdue_probe(context, &peer, Duration::ZERO)).await.ok()
-        };
-        if let Some(response) = response.filter(|response| response.name == voter.name) {
-            voter_clocks.record_reading(
-                &voter.name,
-                response.clock,
-                sent_at,
-                host.get_unix_millis(),
-            );
-        }
-    }
-}
-
-/// Waits until the group's time includes any suspension of this machine.
-pub async fn wait_for_current_time(context: &NodeContext) -> Result<(), CallError> {
-    let mut changes = context.voter_clocks.changes.subscribe();
-    let deadline = Instant::now() + PROBE_TIMEOUT;
-    while context
-        .voter_clocks
-        .refresh_stale_time(&context.replica.get_status(), context.host.get_unix_millis())
-    {
-        if Instant::now() >= deadline {
-            return Err(CallError::from_unavailability(
-                "the voters have not answered since a suspension or a step of the wall clock",
-            ));
-        }
-        // A gain at the limit of detection can vanish by rounding, and then causes no probe.
-        let _ = timeout(MIN_HEDGE_DELAY, changes.changed()).await;
-    }
-    Ok(())
 }
 
 /// Returns the first response to a few probes, the first of which is sent after `delay`.

@@ -46,7 +46,8 @@ impl NodeContext {
             return Err(ReadinessError::MissingVersion(version));
         }
         let Ok(group_millis) = self.get_group_millis() else { return Ok(()) };
-        let skew = Duration::from_millis(group_millis.abs_diff(self.host.get_unix_millis()));
+        let voter_millis = self.find_reported_millis(self.group).unwrap_or(group_millis);
+        let skew = Duration::from_millis(voter_millis.abs_diff(self.host.get_unix_millis()));
         if skew > MAX_CLOCK_SKEW && consortium.get_latest().timing.clock == ClockKind::System {
             return Err(ReadinessError::ClockSkew(skew.as_secs()));
         }

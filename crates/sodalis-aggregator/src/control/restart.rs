@@ -15,25 +15,25 @@ use tokio::sync::watch;
 use super::ledger_sync::list_other_nodes;
 use crate::context::NodeContext;
 
-/// Returns the record that bounds the fence of `state`, once the time is confirmed. `limited_millis` is
+/// Returns the record that bounds the fence of `state`, once the time is confirmed. `consortium_millis` is
 /// the planner's time. `leadership_duration` is the time since this node has led the current
 /// incarnation, before which the group's earlier statements were committed.
 pub fn plan_fence_end(
     context: &NodeContext,
     state: &GroupState,
-    limited_millis: u64,
+    consortium_millis: u64,
     leadership_duration: Duration,
 ) -> Option<Record> {
     let (fence, consortium) = (state.get_fence(), context.get_consortium());
     if consortium.get_latest().timing.clock == ClockKind::Logical {
         return fence.plan_removal().map(Record::Fence);
     }
-    let own_millis = context.voter_clocks.compute_majority_millis(&context.replica.get_status())?;
-    let times = context.clock_limit.list_other_millis().into_iter().chain([own_millis]);
-    let confirmed_millis = confirm_time(times, consortium.get_groups())?;
+    let groups =
+        consortium.get_configuration(consortium.get_epoch_at(consortium_millis)).get_groups();
+    let times = groups.into_iter().filter_map(|group| context.find_reported_millis(group));
+    let confirmed_millis = confirm_time(times, groups)?;
     // The fence is permanent, so two groups whose clocks are far ahead must not extend it.
-    let plausible_millis = limited_millis + context.compute_lag_millis(limited_millis);
-    if confirmed_millis.saturating_sub(plausible_millis) > 2 * MAX_CONFIRMED_SKEW_MILLIS {
+    if confirmed_millis.saturating_sub(consortium_millis) > 2 * MAX_CONFIRMED_SKEW_MILLIS {
         return None;
     }
     let restart_millis = confirmed_millis.saturating_sub(leadership_duration.as_millis() as u64);

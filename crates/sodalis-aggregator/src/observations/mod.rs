@@ -1,7 +1,6 @@
 //! What a node has observed about itself and its peers. The tasks of the control plane record it, and
 //! every part of the node reads it through the context.
 
-mod clock_limit;
 mod disk_probe;
 mod liveness;
 mod probes;
@@ -9,10 +8,9 @@ mod progress;
 mod speed;
 mod voter_clocks;
 
-pub use clock_limit::ClockLimit;
 pub use disk_probe::{DiskError, DiskProbe};
 pub use liveness::Liveness;
 pub use probes::{NodeCondition, Probes};
 pub use progress::EvaluationProgress;
 pub use speed::OwnSpeed;
-pub use voter_clocks::{ClockReading, VoterClocks};
+pub use voter_clocks::VoterClocks;

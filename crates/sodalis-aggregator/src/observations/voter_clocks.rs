@@ -1,175 +1,123 @@
-//! The wall clocks of this group's voters, from which a node derives the group's time.
+//! Measures the group's time: the latest time that the wall clocks of most voters have passed.
 //!
-//! The monotonic clock continues the voters' clocks, and stops while the machine is suspended. So a
-//! node whose wall clock gains on it reads the voters' clocks again at once.
+//! Each report needs a new measurement, because nothing local shows a pause of a virtual machine that
+//! stops both of its clocks.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, Shared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use sodalis_consensus::ReplicaStatus;
-use sodalis_net::{ClockSample, LocalTime};
-use sodalis_protocol::Name;
-use tokio::sync::watch;
+use sodalis_net::time::ClockBounds;
+use tokio::time::{Instant, sleep_until, timeout};
 
-/// A probed node's wall clock.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ClockReading {
-    pub unix_millis: u64,
-    /// How far `unix_millis` is behind two other groups, if that is far.
-    pub lag_millis: u64,
-    /// How long the node held the probe before it read `unix_millis`.
-    pub hold_duration: Duration,
-}
+/// The requests that arrive within this time after a measurement's start share the next one.
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
+/// If the clocks of a majority differ by more, the other voters are awaited.
+const MAX_SKEW_MILLIS: u64 = 20;
+/// How long each of them is awaited.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// A stopped voter's clock is extrapolated, so that it still outvotes another voter's wrong clock.
-struct VoterClock {
-    sample: ClockSample,
-    lag_millis: u64,
-    is_down: bool,
-}
+type Measurement = Shared<BoxFuture<'static, Option<ClockBounds>>>;
 
+/// The last measurement, and the instant at which it starts.
 #[derive(Default)]
-pub struct VoterClocks {
-    clocks: Mutex<BTreeMap<Name, VoterClock>>,
-    /// Asks for a new sample of each voter's clock whose last one may precede a suspension.
-    pub requests: watch::Sender<()>,
-    /// Signals each new sample of a clock, and each failed probe.
-    pub changes: watch::Sender<()>,
-}
+pub struct VoterClocks(Mutex<Option<(Instant, Measurement)>>);
 
 impl VoterClocks {
-    /// Returns the latest time that the clocks of a majority of the voters have passed.
-    pub fn compute_majority_millis(&self, status: &ReplicaStatus) -> Option<u64> {
-        self.compute_majority_value(status, |clock| clock.sample.bounds.get_passed_millis())
-    }
-
-    /// Like [`Self::compute_majority_millis`], with each clock's lag behind the other groups added.
-    pub fn compute_corrected_millis(&self, status: &ReplicaStatus) -> Option<u64> {
-        self.compute_majority_value(status, |clock| {
-            clock.sample.bounds.get_passed_millis().saturating_add(clock.lag_millis)
-        })
-    }
-
-    /// Returns the least and the greatest value that [`Self::compute_majority_millis`] would have
-    /// without delay and drift.
-    pub fn compute_majority_range(&self, status: &ReplicaStatus) -> Option<[u64; 2]> {
-        let [min, max] = [0, 1].map(|index| {
-            self.compute_majority_value(status, |it| it.sample.bounds.get_millis_range()[index])
-        });
-        Some([min?, max?])
-    }
-
-    /// Returns whether [`Self::compute_majority_millis`] may lack a suspension of this machine, and
-    /// requests new samples if so. A voter that is down cannot tell a suspension from a step of
-    /// `wall_millis`, so its sample stands.
-    pub fn refresh_stale_time(&self, status: &ReplicaStatus, wall_millis: u64) -> bool {
-        let max_millis =
-            self.compute_majority_value(status, |VoterClock { sample, is_down, .. }| {
-                let suspended_millis =
-                    if *is_down { 0 } else { sample.get_suspended_millis(wall_millis) };
-                sample.bounds.get_passed_millis().saturating_add(suspended_millis)
-            });
-        let is_stale = max_millis > self.compute_majority_millis(status);
-        if is_stale {
-            self.requests.send_replace(());
-        }
-        is_stale
-    }
-
-    pub fn find_sample(&self, name: &Name) -> Option<ClockSample> {
-        Some(self.clocks.lock().get(name)?.sample)
-    }
-
-    /// Forgets which nodes are down, and the clocks of the nodes that are no longer probed.
-    pub fn reset_targets(&self, is_target: impl Fn(&Name) -> bool) {
-        self.clocks.lock().retain(|name, clock| {
-            clock.is_down = false;
-            is_target(name)
-        });
-    }
-
-    /// `sent_at` precedes the probe. The response may have waited in a socket during a pause.
-    pub fn record_reading(
+    /// Returns a measurement that starts after this call. It yields `None` without a majority. Each of
+    /// `queries` reads one voter's wall clock.
+    pub fn measure_time<Query: Future<Output = Option<u64>> + Send + 'static>(
         &self,
-        name: &Name,
-        reading: ClockReading,
-        sent_at: LocalTime,
-        wall_millis: u64,
-    ) {
-        let ClockReading { unix_millis, lag_millis, hold_duration } = reading;
-        let mut clocks = self.clocks.lock();
-        let (previous, is_down) = clocks.get(name).map(|it| (it.sample, it.is_down)).unzip();
-        let earliest_time = sent_at.add_duration(hold_duration.min(sent_at.instant.elapsed()));
-        let sample =
-            ClockSample::from_response(previous, [unix_millis; 2], earliest_time, wall_millis);
-        clocks.insert(
-            name.clone(),
-            VoterClock { sample, lag_millis, is_down: is_down == Some(true) },
-        );
-        self.changes.send_replace(());
+        queries: impl Iterator<Item = Query>,
+    ) -> Measurement {
+        let (mut last, now) = (self.0.lock(), Instant::now());
+        let start_time = match &*last {
+            Some((start_time, measurement)) if *start_time > now => return measurement.clone(),
+            Some((start_time, _)) => now.max(*start_time + MIN_MEASUREMENT_INTERVAL),
+            None => now,
+        };
+        let queries = Vec::from_iter(queries);
+        let measurement = async move {
+            if start_time > now {
+                sleep_until(start_time).await;
+            }
+            query_majority(queries).await
+        };
+        last.insert((start_time, measurement.boxed().shared())).1.clone()
     }
+}
 
-    pub fn record_liveness(&self, name: &Name, is_live: bool) {
-        if let Some(clock) = self.clocks.lock().get_mut(name) {
-            clock.is_down = !is_live;
-        }
-        self.changes.send_replace(());
-    }
-
-    fn compute_majority_value(
-        &self,
-        status: &ReplicaStatus,
-        get_value: impl Fn(&VoterClock) -> u64,
-    ) -> Option<u64> {
-        let clocks = self.clocks.lock();
-        status.find_majority_value(|name| clocks.get(name).map(&get_value))
+async fn query_majority(queries: Vec<impl Future<Output = Option<u64>>>) -> Option<ClockBounds> {
+    let (sent_at, majority_count) = (Instant::now(), queries.len() / 2 + 1);
+    let (mut responses, mut clocks) = (FuturesUnordered::from_iter(queries), Vec::new());
+    loop {
+        let response = match ClockBounds::find_nth_latest(&clocks, majority_count - 1) {
+            None => responses.next().await?,
+            Some(majority) => {
+                let max_millis = majority.get_millis_range()[1].saturating_add(MAX_SKEW_MILLIS);
+                if clocks.iter().all(|clock| clock.get_millis_range()[0] <= max_millis) {
+                    return Some(majority);
+                }
+                match timeout(MINORITY_TIMEOUT, responses.next()).await {
+                    Ok(Some(response)) => response,
+                    Ok(None) | Err(_) => return Some(majority),
+                }
+            }
+        };
+        clocks.extend(response.map(|millis| ClockBounds::from_reading([millis; 2], sent_at)));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use sodalis_net::ClockBounds;
-    use sodalis_net::timeouts::IDLE_PROBE_INTERVAL;
-    use tokio::time::advance;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering};
+
+    use futures::future::join_all;
+    use tokio::time::sleep;
 
     use super::*;
 
-    const START_MILLIS: u64 = 1_800_000_000_000;
-
-    /// Records a response that was read from `clock_millis` after a hold, and is `delay` old.
-    async fn probe_voter(clocks: &VoterClocks, clock_millis: u64, delay: Duration) -> ClockBounds {
-        let (name, sent_at) = ("a1".parse().unwrap(), LocalTime::new(START_MILLIS));
-        advance(IDLE_PROBE_INTERVAL + delay).await;
-        let reading = ClockReading {
-            unix_millis: clock_millis,
-            lag_millis: 0,
-            hold_duration: IDLE_PROBE_INTERVAL,
-        };
-        clocks.record_reading(&name, reading, sent_at, START_MILLIS);
-        clocks.find_sample(&name).unwrap().bounds
-    }
+    const NOW: u64 = 1_800_000_000_000;
 
     #[tokio::test(start_paused = true)]
-    async fn response_that_waited_during_a_pause_does_not_delay_the_voters_clock() {
-        for pause_millis in [30, 400, 5000] {
-            let clocks = VoterClocks::default();
-            probe_voter(&clocks, START_MILLIS, Duration::ZERO).await;
-            let pause = Duration::from_millis(pause_millis);
-            let clock = probe_voter(&clocks, START_MILLIS + 2000, pause).await;
-            let error_millis =
-                clock.get_passed_millis().abs_diff(START_MILLIS + 2000 + pause_millis);
-            assert!(error_millis <= 1, "pause_millis={pause_millis}: error of {error_millis} ms");
+    async fn one_wrong_hung_or_stopped_voter_neither_moves_nor_delays_the_time() {
+        const HUNG: (u64, Option<u64>) = (600, None);
+        let [right, ahead, behind] = [NOW, NOW + 5_000, NOW - 5_000].map(|it| (0, Some(it)));
+        for (voters, expected) in [
+            ([right, right, HUNG], (0, Some(NOW))),
+            ([(0, None), right, right], (0, Some(NOW))),
+            ([ahead, right, right], (0, Some(NOW))),
+            ([behind, right, (30, Some(NOW + 30))], (30, Some(NOW + 29))),
+            ([ahead, right, HUNG], (100, Some(NOW + 99))),
+            ([right, (0, None), HUNG], (600, None)),
+        ] {
+            let queries = voters.into_iter().map(|(delay_millis, response)| async move {
+                sleep(Duration::from_millis(delay_millis)).await;
+                response
+            });
+            let start_time = Instant::now();
+            let bounds = VoterClocks::default().measure_time(queries).await;
+            let min_millis = bounds.map(|it| it.get_millis_range()[0]);
+            assert_eq!(
+                (start_time.elapsed().as_millis() as u64, min_millis),
+                expected,
+                "{voters:?}"
+            );
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn range_covers_a_delayed_first_response_and_follows_a_step() {
-        let clocks = VoterClocks::default();
-        let clock = probe_voter(&clocks, START_MILLIS, Duration::from_millis(400)).await;
-        assert_eq!(clock.get_millis_range(), [START_MILLIS, START_MILLIS + 401]);
-        let clock = probe_voter(&clocks, START_MILLIS - 9000, Duration::ZERO).await;
-        assert_eq!(clock.get_millis_range(), [START_MILLIS - 9000, START_MILLIS - 8999]);
+    async fn burst_of_requests_shares_a_measurement_that_starts_after_them() {
+        let (clocks, query_count) = (VoterClocks::default(), Arc::new(AtomicU64::new(0)));
+        let measure_time = || {
+            let query_count = query_count.clone();
+            let query = async move { Some(NOW + query_count.fetch_add(1, Ordering::Relaxed)) };
+            clocks.measure_time([query].into_iter()).map(|it| it.unwrap().get_millis_range()[0])
+        };
+        assert_eq!(measure_time().await, NOW);
+        assert_eq!(join_all((0..100).map(|_| measure_time())).await, [NOW + 1; 100]);
     }
 }

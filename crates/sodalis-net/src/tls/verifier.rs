@@ -87,12 +87,7 @@ impl Verifier {
         {
             Ok(owner) => Ok(owner.party),
             Err(TrustError::UnknownAuthority) => Err(CertificateError::UnknownIssuer.into()),
-            Err(error) => {
-                if let TrustError::InvalidCertificate(webpki::Error::CertExpired { .. }) = error {
-                    self.trust.clock.record_peer_expiry();
-                }
-                Err(CertificateError::Other(OtherError(Arc::new(error))).into())
-            }
+            Err(error) => Err(CertificateError::Other(OtherError(Arc::new(error))).into()),
         }
     }
 }

@@ -68,13 +68,12 @@ fn step_that_the_poll_at_the_close_shows_prevents_every_upload_that_it_affects()
     }
 }
 
-/// Known issue: one faulty group can cause such a correction, and must not cause an abstention.
 #[test]
-#[should_panic(expected = "the late close has no mark")]
 fn gateway_whose_clocks_both_stop_briefly_before_a_close_is_marked() {
     run_simulation(0, async |world| {
         let fixture = run_with_stopped_clocks(&world, 800).await;
         let uploads = fixture.list_uploads(FIRST_EPOCH);
+        assert_eq!(uploads.len(), 3);
         assert!(uploads.iter().all(|upload| upload.gap.is_some()), "the late close has no mark");
     });
 }

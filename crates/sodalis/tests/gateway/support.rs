@@ -11,13 +11,14 @@ use std::sync::{Arc, Mutex};
 use ipnet::IpNet;
 use prometheus_client::registry::Registry;
 use serde_json::Value;
+use sodalis_collector::Collector;
 use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_collector::{Collector, LocalTime};
 use sodalis_gateway::http::{ApiTokens, serve_api};
 use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
 use sodalis_host::SystemHost;
 use sodalis_net::http::create_monitoring_router;
+use sodalis_net::time::{LocalTime, TimeReport};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::ledger::{ChainHead, Outcome};
@@ -491,12 +492,10 @@ async fn start_tasks(
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {
     for group in GroupSet::THREE {
-        gateway.get_clock().add_sample(
-            group,
-            [unix_millis; 2],
-            LocalTime::new(sodalis_host::get_unix_millis()),
-            unix_millis,
-        );
+        let sent_at = LocalTime::new(sodalis_host::get_unix_millis());
+        let report =
+            TimeReport { source: Party::Group(group), millis_range: [unix_millis; 2], sent_at };
+        gateway.get_clock().add_report(report, unix_millis, None);
     }
 }
 

@@ -31,12 +31,11 @@ async fn connect_to_server(
 }
 
 #[tokio::test]
-async fn forward_step_expires_no_certificate_once_two_groups_refute_it() {
+async fn forward_step_expires_no_certificate_once_consortium_time_refutes_it() {
     let (client, credentials) = create_expired_credentials().await;
     client.get_clock().simulate_step(1);
-    client.get_clock().report_offset(&SERVER, -1);
     assert!(connect_to_server(&client, &credentials).await.is_err());
-    client.get_clock().report_offset(&FORWARDER, -1);
+    client.get_clock().report_offset(-1);
     let endpoint::Connection { certificates, remote, .. } =
         connect_to_server(&client, &credentials).await.unwrap();
     let revocation =
@@ -45,9 +44,9 @@ async fn forward_step_expires_no_certificate_once_two_groups_refute_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "CertExpired")]
 async fn forward_step_without_open_connections_expires_no_certificate() {
     let (client, credentials) = create_expired_credentials().await;
+    client.get_clock().report_offset(0);
     client.get_clock().simulate_step(1);
     connect_to_server(&client, &credentials).await.unwrap();
 }
@@ -57,11 +56,21 @@ async fn backward_step_revives_no_certificate() {
     let fixture = Fixture::start_servers(|_| {}).await;
     let client = fixture.create_transport(&get_member(0));
     assert_eq!(client.check_expiry(), Ok(()));
+    client.get_clock().report_offset(0);
     client.get_clock().simulate_step(-800);
     assert_eq!(client.check_expiry(), Err(ExpiredCertificate));
     let credentials = issue_credentials(&fixture.authorities[&SERVER]);
     let error = connect_to_server(&client, &credentials).await.err().unwrap();
     assert!(error.to_string().contains("CertExpired"), "{error}");
+}
+
+#[tokio::test]
+async fn clock_that_is_corrected_before_the_first_handshake_expires_no_certificate() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let client = fixture.create_transport(&get_member(0));
+    client.get_clock().simulate_step(-800);
+    assert_eq!(client.check_expiry(), Ok(()));
+    connect_to_server(&client, &issue_credentials(&fixture.authorities[&SERVER])).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,6 +86,7 @@ async fn backward_step_revives_no_authority() {
 
     let (sender, mut times) = watch::channel(0);
     let trust = TrustStore::follow_consortium(watch::channel(Arc::new(TimeRecorder(sender))).1);
+    trust.clock.report_offset(0);
     trust.clock.simulate_step(-2);
     times.mark_unchanged();
     times.changed().await.unwrap();

@@ -27,29 +27,33 @@ impl ClockBounds {
         Self { instant, range: [Duration::from_millis(min), Duration::from_millis(max) + max_age] }
     }
 
+    /// Returns the bounds of the clock that is at `index` if `clocks` are ordered latest first.
+    pub fn find_nth_latest(clocks: &[Self], index: usize) -> Option<Self> {
+        let instant = Instant::now();
+        let [min, max] = [0, 1].map(|side| {
+            let mut bounds = Vec::from_iter(clocks.iter().map(|it| it.get_range(instant)[side]));
+            bounds.sort_unstable();
+            bounds.into_iter().nth_back(index)
+        });
+        Some(Self { instant, range: [min?, max?] })
+    }
+
     /// Returns the intersection with `previous`, so that a delayed reading loses no accuracy. If
     /// there is none, the remote clock has stepped, and only `self` holds.
-    #[must_use]
-    pub fn intersect_previous(self, previous: Option<Self>) -> Self {
+    fn intersect_previous(self, previous: Option<Self>) -> Self {
         let Some([min, max]) = previous.map(|it| it.get_range(self.instant)) else { return self };
         let range = [min.max(self.range[0]), max.min(self.range[1])];
         if range[0] <= range[1] { Self { range, ..self } } else { self }
     }
 
     /// Returns the bounds of a clock that can be up to `duration` further ahead.
-    #[must_use]
-    pub fn extend_maximum(self, duration: Duration) -> Self {
+    fn extend_maximum(self, duration: Duration) -> Self {
         Self { range: [self.range[0], self.range[1] + duration], ..self }
     }
 
     /// Returns the least and the greatest Unix time in milliseconds that the clock can have now.
     pub fn get_millis_range(&self) -> [u64; 2] {
         self.get_range(Instant::now()).map(convert_to_millis)
-    }
-
-    /// Returns the time that the clock has passed, unless it has drifted since the last reading.
-    pub fn get_passed_millis(&self) -> u64 {
-        convert_to_millis(self.range[0] + self.instant.elapsed())
     }
 
     fn get_range(&self, instant: Instant) -> [Duration; 2] {
@@ -71,12 +75,6 @@ impl LocalTime {
     pub fn new(wall_millis: u64) -> Self {
         Self { instant: Instant::now(), wall_millis }
     }
-
-    #[must_use]
-    pub fn add_duration(self, duration: Duration) -> Self {
-        let wall_millis = self.wall_millis.saturating_add(convert_to_millis(duration));
-        Self { instant: self.instant + duration, wall_millis }
-    }
 }
 
 /// What a response proves about a remote clock.
@@ -84,10 +82,10 @@ impl LocalTime {
 /// The monotonic clock, which continues `bounds`, stops while the machine is suspended. The wall
 /// clock then gains on it, and only a new response tells that from a step of the wall clock.
 #[derive(Clone, Copy)]
-pub struct ClockSample {
+pub(super) struct ClockSample {
     /// They hold unless the machine has been suspended since `sent_at`.
     pub bounds: ClockBounds,
-    sent_at: LocalTime,
+    pub sent_at: LocalTime,
 }
 
 impl ClockSample {
@@ -101,6 +99,11 @@ impl ClockSample {
         let bounds = ClockBounds::from_reading(millis_range, sent_at.instant)
             .intersect_previous(previous.map(|sample| sample.widen_bounds(wall_millis)));
         Self { bounds, sent_at }
+    }
+
+    pub fn get_midpoint_millis(&self) -> u64 {
+        let [min, max] = self.bounds.get_millis_range();
+        min.midpoint(max)
     }
 
     /// Returns for how long the machine may have been suspended since the request.
