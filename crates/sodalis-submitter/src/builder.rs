@@ -100,7 +100,8 @@ impl SubmissionBuilder {
     ) -> Result<(), SignatureError> {
         let Self { consortium, member, epoch, .. } = self;
         let BuiltSubmission { submission, record, .. } = built;
-        let (shards, gap) = (submission.shards.clone(), submission.header.gap.max(cause.get_gap()));
+        let shards = (0..submission.descriptors.len()).map(|it| submission.get_shard(it)).collect();
+        let gap = submission.header.gap.max(cause.get_gap());
         *submission = Submission::from_shards(consortium, keyring, member, *epoch, shards, gap)?;
         record.submission_id = submission.id;
         record.losses.insert(cause.into());

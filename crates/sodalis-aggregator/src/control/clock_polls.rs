@@ -131,7 +131,9 @@ async fn poll_periodically(context: &NodeContext, group: GroupId) {
 async fn poll_group(context: &NodeContext, group: GroupId) {
     let sent_at = LocalTime::new(context.host.get_unix_millis());
     let add_report = |millis_range| {
-        let ledger = context.get_consortium().find_ledger_time(context.get_final_head().next_epoch);
+        let heads = [context.replica.get_state().get_head(), context.ledger.get_head()];
+        let ledger =
+            context.get_consortium().find_ledger_time(heads[0].next_epoch.max(heads[1].next_epoch));
         let report = TimeReport { source: Party::Group(group), millis_range, sent_at };
         let mut time = context.time.lock();
         time.add_report(report, context.host.get_unix_millis(), ledger);
