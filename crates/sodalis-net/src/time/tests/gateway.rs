@@ -169,7 +169,7 @@ async fn time_is_stale_until_two_groups_tell_a_suspension_from_a_step_of_the_wal
 
 #[tokio::test(start_paused = true)]
 async fn lying_group_does_not_confirm_the_time_from_before_a_suspension() {
-    let (clock, wall_millis) = (synchronize_clock(0, 0).await, NOW_MILLIS + 300);
+    let (mut clock, wall_millis) = (synchronize_clock(0, 0).await, NOW_MILLIS + 300);
     add_response(&mut clock, GroupId::A, [wall_millis; 2], wall_millis);
     add_response(&mut clock, GroupId::B, [NOW_MILLIS; 2], wall_millis);
     assert_eq!(clock.take_reading(wall_millis).accuracy, ClockAccuracy::Uncertain);
@@ -240,7 +240,7 @@ async fn two_distant_groups_make_a_confirmed_wall_clock_uncertain_but_do_not_mov
 async fn wall_clock_decides_between_two_groups_if_the_third_stays_silent() {
     let mut clock = TimeEstimator::new(TimeRole::Gateway, NOW_MILLIS);
     add_response(&mut clock, GroupId::A, [NOW_MILLIS + HOUR_MILLIS; 2], NOW_MILLIS);
-    tokio::time::advance(TIE_TIMEOUT).await;
+    tokio::time::advance(Duration::from_secs(3)).await;
     let unix_millis = clock.get_unix_millis();
     add_response(&mut clock, GroupId::B, [unix_millis; 2], unix_millis);
     let expected = ClockReading::new(unix_millis, ClockAccuracy::Uncertain, 0);
