@@ -3,6 +3,7 @@
 //! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
 //! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
 
+mod approvals;
 mod arrival_clock;
 mod collector_list;
 mod config;
@@ -40,6 +41,7 @@ use sodalis_host::Host;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use approvals::{ApprovalFollower, store_approvals};
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
 pub use exporter_summary::OtherExporters;
 pub use frames::LinkSettings;

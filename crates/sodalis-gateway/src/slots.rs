@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Gateway;
 use super::abstention::AbstentionCause;
-use super::delivery::ReceiptStream;
+use super::delivery::{ReceiptStream, RunningUpload};
 use super::groups::STATUS_TIMEOUT;
 use super::priority_sources::prioritize_new_sources;
 
@@ -122,7 +122,7 @@ impl Gateway {
         {
             prepared = self.prepare_upload(epoch);
         }
-        let (built, receipts) = match self.run_slots(&mut prepared, closed_epoch.shared()).await {
+        let (built, upload) = match self.run_slots(&mut prepared, closed_epoch.shared()).await {
             Ok(sent) => sent,
             Err(cause) => return self.abstain_from_epoch(epoch, cause).await,
         };
@@ -143,7 +143,7 @@ impl Gateway {
                 );
             }
         });
-        self.start_delivery(submission, record, receipts).await;
+        self.start_delivery(submission, record, upload).await;
     }
 
     /// Returns the submission whose header it has sent, or why there is none.
@@ -151,7 +151,7 @@ impl Gateway {
         self: &Arc<Self>,
         PreparedUpload { builder, upload, .. }: &mut PreparedUpload,
         closed_epoch: Shared<oneshot::Receiver<ClosedEpoch>>,
-    ) -> Result<(Box<BuiltSubmission>, ReceiptStream), AbstentionCause> {
+    ) -> Result<(Box<BuiltSubmission>, RunningUpload), AbstentionCause> {
         let epoch = builder.epoch;
         let close_time = self.clock.convert_to_instant(builder.consortium.get_close_millis(epoch));
         let first_shard = Arc::new(Once::new());
@@ -190,11 +190,12 @@ impl Gateway {
                         if let Some(mut built) = completion {
                             self.wait_for_close_reports(close_time, &mut receipts).await;
                             self.mark_late_close(builder, close_time, &mut built)?;
+                            let progress = sender.watch_progress();
                             sender.send_header(built.submission.header.clone());
                             if !is_late {
                                 *self.missed_late_slot_count.lock() = 0;
                             }
-                            return Ok((built, receipts));
+                            return Ok((built, RunningUpload { receipts, progress }));
                         }
                     }
                     UploadAction::Rebuild => {

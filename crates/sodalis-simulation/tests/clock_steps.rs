@@ -203,6 +203,7 @@ fn gateway_sends_at_most_four_times_its_traffic_while_two_groups_clocks_are_ahea
     assert_traffic_within_bound(&[(18, true), (18, false)]);
 }
 
+/// Groups whose clocks are corrected seconds after a close may refuse each shard, and then need it.
 #[test]
 fn gateway_sends_at_most_four_times_its_traffic_if_clocks_are_corrected_after_a_close() {
     assert_traffic_within_bound(

@@ -1,5 +1,6 @@
 //! What all groups and members agree on: keys, thresholds, layout and timing.
 
+mod approvals;
 mod detection;
 mod hashing;
 mod history;
@@ -17,13 +18,14 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Layout, LayoutParameters};
 
+pub use approvals::{Approvals, ListApprovingMembers, Operator, ReportApprovals};
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
 use hashing::HASH_VERSION;
 pub(crate) use history::deduplicate_addresses;
 pub use history::{Consortium, SignedConfiguration};
 pub use pool::{
     ListProposals, MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, ProposalPool, SubmitProposal,
-    merge_proposal, select_signed_proposal,
+    merge_proposal, select_signed_proposal, select_valid_proposals,
 };
 pub use proposal::{Proposal, Signer};
 pub use timing::{ClockKind, Timing};

@@ -97,17 +97,19 @@ async fn node_that_starts_with_a_disputed_time_waits() {
 
 #[tokio::test(start_paused = true)]
 async fn two_groups_that_return_from_an_outage_wait_for_its_length_less_the_vote_deadline() {
-    for third in [None, Some(-200_000)] {
-        let mut fixture = Fixture::start_after_outage(Node, 300).await;
-        assert_eq!(fixture.run_clocks(0, [Some(0), Some(0), third], 279).await, None);
+    for third in [None, Some(-301_000)] {
+        let mut fixture = Fixture::start_after_outage(Node, 900).await;
+        assert_eq!(fixture.run_clocks(0, [Some(0), Some(0), third], 879).await, None);
         assert_eq!(fixture.run_clocks(0, [Some(0), Some(0), third], 1).await, Some(0));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn time_before_the_last_final_epoch_disputes_nothing() {
-    let mut fixture = Fixture::start_after_outage(Node, 60).await;
-    assert_eq!(fixture.run_clocks(0, [Some(0), Some(0), Some(-DAY)], 1).await, Some(0));
+async fn group_that_is_slightly_behind_or_behind_the_ledger_delays_no_restart() {
+    for third in [Some(-299_000), Some(-DAY)] {
+        let mut fixture = Fixture::start_after_outage(Node, 900).await;
+        assert_eq!(fixture.run_clocks(0, [Some(0), Some(0), third], 1).await, Some(0));
+    }
 }
 
 #[tokio::test(start_paused = true)]
