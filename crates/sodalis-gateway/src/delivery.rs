@@ -108,7 +108,7 @@ impl Gateway {
     ) {
         let (epoch, change) = (record.epoch, RecordChange::Open(record.clone()));
         // A later process could not tell a submission of a false time from that of its epoch.
-        let is_resumable = self.is_time_confirmed();
+        let is_resumable = *self.has_ledger_confirmed_time.lock();
         let header = is_resumable.then(|| submission.header.clone());
         // The record comes first, because its losses cannot be derived from the header.
         let write_files = move |outbox: &Outbox| {
