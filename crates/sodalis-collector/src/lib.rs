@@ -5,7 +5,6 @@
 
 mod approvals;
 mod arrival_clock;
-mod clock;
 mod collector_list;
 mod config;
 mod epoch_counter;
@@ -43,9 +42,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use approvals::{ApprovalFollower, store_approvals};
-pub use clock::{
-    ClockAccuracy, ClockReading, ClockSample, LocalTime, MAX_TIME_ERROR_MILLIS, is_within_range,
-};
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
 pub use exporter_summary::OtherExporters;
 pub use frames::LinkSettings;
@@ -54,6 +50,7 @@ pub use meter::{TrafficTotals, WatchedSources};
 pub(crate) use metrics::register_health_metrics;
 pub use process::run_collector;
 pub use sink::{Assignment, CountSink};
+pub use sodalis_net::time::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 pub use uplink::{CollectorReplaced, Uplink};
 pub use versions::VersionFollower;
 

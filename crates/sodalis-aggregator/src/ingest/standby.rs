@@ -14,6 +14,7 @@ use sodalis_protocol::Digest;
 use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
 use tokio::task::JoinHandle;
 
+use super::copy_priority::is_copy_deferrable;
 use super::{CheckShards, ForwardShard, Ingest};
 use crate::context::create_peer;
 use crate::replication::write_copies;
@@ -106,10 +107,15 @@ impl Ingest {
             let (peer, blobs) = (create_peer(context.group, &node.address), &shard.shares.blobs);
             let client = &context.client;
             client.call_with_attachments(&peer, &request, blobs.clone(), COPY_TIMEOUT).await?;
+            context.speed.delivered_bytes.add_blobs(blobs);
             *holder.lock() = Some(node);
             Ok(())
         };
-        write_copies(candidates.iter().collect(), 1, SHARE_COPY_HEDGE_DELAY, &send_copy).await?;
+        let groups = self.store.get_epoch_shares(shard.metadata.epoch).groups;
+        let component = shard.metadata.descriptor.explicit_component;
+        let copy = write_copies(candidates.iter().collect(), 1, SHARE_COPY_HEDGE_DELAY, &send_copy);
+        let is_deferrable = is_copy_deferrable(groups, context.group, component);
+        self.copy_priority.run_copy(is_deferrable, copy).await?;
         Ok(holder.into_inner())
     }
 }
