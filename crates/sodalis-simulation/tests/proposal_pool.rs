@@ -9,7 +9,7 @@ use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::run_seeds;
-use sodalis_simulation::world::World;
+use sodalis_simulation::world::{Machine, World};
 use tokio::time::sleep;
 
 const FIRST_EPOCH: sodalis_protocol::Epoch = TestConsortium::FIRST_EPOCH;
@@ -31,9 +31,13 @@ async fn submit_signature(
 
 async fn run_split_signatures(world: World) {
     world.set_groups(GroupSet::FOUR);
-    let cluster = Cluster::start_machines(&world, ClusterShape::draw_shape(&world));
+    let shape = ClusterShape::draw_shape(&world);
+    let consortium =
+        TestConsortium::with_groups(GroupSet::FOUR, shape.member_count, |_| {}).consortium;
+    let cluster = Cluster::create_machines(&world, shape, consortium.clone());
+    world.list_machines().iter().for_each(Machine::start_process);
     cluster.wait_for_all_groups().await;
-    let parent = cluster.get_consortium().get_latest().clone();
+    let parent = consortium.get_latest().clone();
     let list_pending = |group| {
         let state = cluster.find_node(&cluster.find_leader(group).unwrap()).unwrap().get_state();
         state.get_proposals().list_pending(&parent).to_vec()

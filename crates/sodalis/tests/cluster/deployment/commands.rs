@@ -172,26 +172,6 @@ fn set_up_operators() -> Guide {
     guide
 }
 
-#[test]
-fn pending_authority_is_cancelled_only_on_purpose() {
-    let guide = set_up_operators();
-    guide.try_script("b", "sodalis keys rotate --authority", &[]).unwrap();
-    agree_on_version(&guide, "../b/keys/public.toml --start-in 200d");
-    let run_command = |party, arguments: &str| {
-        guide.try_script(party, &format!("sodalis consortium {arguments}"), &[])
-    };
-    let propose = "propose --start-in 100d --output ../urgent";
-    let error = run_command("a", propose).unwrap_err();
-    assert!(error.contains("name the public file of group b"), "{error}");
-
-    let output = run_command("a", &format!("{propose} --base-version 1")).unwrap();
-    assert!(output.contains("cancelled authority of group b"), "{output}");
-    let error = run_command("b", "sign ../urgent --output signature").unwrap_err();
-    assert!(error.contains("cancels the newest authority of group b"), "{error}");
-
-    agree_on_version(&guide, "../b/keys/public.toml --start-in 100d");
-}
-
 #[tokio::test]
 async fn process_starts_with_a_certificate_that_only_its_installed_history_knows() {
     let guide = set_up_operators();
@@ -204,7 +184,7 @@ async fn process_starts_with_a_certificate_that_only_its_installed_history_knows
     };
     open_participant().unwrap();
     guide.try_script("m1", "sodalis keys rotate --authority", &[]).unwrap();
-    agree_on_version(&guide, "../m1/keys/public.toml --start-in 200d");
+    agree_on_version(&guide, "../m1/keys/public.toml");
     let renew = "sodalis keys issue gateway --output gateway/keys; cp consortium.toml gateway/";
     guide.try_script("m1", renew, &[]).unwrap();
     open_participant().unwrap();
@@ -216,7 +196,7 @@ async fn node_with_an_outdated_file_starts_and_accepts_its_certificate_with_the_
     let set_up_node = "sodalis keys rotate --authority; rm keys/authority-1.key; \
         sodalis keys issue a1 --output a1/keys; cp consortium.toml a1/";
     guide.try_script("a", set_up_node, &[]).unwrap();
-    agree_on_version(&guide, "keys/public.toml --start-in 200d");
+    agree_on_version(&guide, "keys/public.toml");
     let [history, keys, data] =
         ["a/a1/consortium.toml", "a/a1/keys", "a/a1/data"].map(|path| guide.get_path(path));
     let party = Party::Group(GroupId::A);
@@ -253,7 +233,7 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
         issue_certificate("a2").await;
         let replace_authority = "sodalis keys rotate --authority; rm keys/authority-1.key";
         guide.try_script("a", replace_authority, &[]).unwrap();
-        agree_on_version(&guide, "keys/public.toml --start-in 200d");
+        agree_on_version(&guide, "keys/public.toml");
         node.watch_consortium().wait_for(|it| it.get_latest().version == 2).await.unwrap();
         issue_certificate("a1").await;
         sleep(Duration::from_millis(1500)).await;

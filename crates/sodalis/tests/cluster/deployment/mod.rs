@@ -227,7 +227,11 @@ impl Deployment {
         let mut command = create_command("backup --config remote.toml --output backup");
         assert!(command.current_dir(&directory).status().unwrap().success());
         let saved = fs::read_to_string(directory.join("backup/consortium.toml")).unwrap();
-        assert_eq!(saved, self.read_consortium().encode_file());
+        // Two copies of a recorded version may have the signatures of different groups.
+        assert_eq!(
+            saved.parse::<Consortium>().unwrap().get_latest(),
+            self.read_consortium().get_latest()
+        );
     }
 
     fn replace_node(&mut self) {
