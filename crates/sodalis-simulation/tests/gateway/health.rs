@@ -152,10 +152,8 @@ fn failing_epochs_and_a_stall_are_critical_and_name_the_missing_group() {
 #[test]
 fn gateway_submits_to_a_new_operator_only_after_the_approval() {
     run_simulation(0, async |world| {
-        let fixture = Fixture::start_servers(&world, |_| {});
-        let intake = start_monitor(&fixture, false).await;
-        let (parent, genesis) =
-            (fixture.keys.consortium.get_latest(), fixture.keys.consortium.get_genesis());
+        let founded = TestConsortium::new(5);
+        let (parent, genesis) = (founded.consortium.get_latest(), founded.consortium.get_genesis());
         let (mut successor, operator_key) =
             (parent.create_successor(FIRST_EPOCH), SigningKey::from_seed([7; 32]));
         successor.replaced_group = Some(GroupId::C);
@@ -168,8 +166,12 @@ fn gateway_submits_to_a_new_operator_only_after_the_approval() {
         proposal.sign(&operator_key);
         let entry =
             UnsignedEntry::new(FIRST_EPOCH, genesis.hash, Outcome::Failed, Some(proposal.into()));
-        let (entry, ledgers) =
-            (fixture.keys.sign_entry(entry), fixture.state.lock().ledgers.clone());
+        let (entry, mut history) = (founded.sign_entry(entry), (*founded.consortium).clone());
+        history.apply_entry(&entry).unwrap();
+        let fixture =
+            Fixture::start_with_keys(&world, TestConsortium { consortium: history.into() }, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        let ledgers = fixture.state.lock().ledgers.clone();
         for ledger in ledgers {
             ledger.append_entries(vec![entry.clone()]).await.unwrap();
         }

@@ -157,6 +157,8 @@ impl Deployment {
         offline_signer: Operator,
     ) {
         self.run_as_operator(operator, ("Create keys", 0), &[]);
+        let issue = format!("sodalis keys issue {0}1 --output {0}1/keys", operator.group);
+        self.guide.try_script(operator.directory, &issue, &[]).unwrap();
         let proposal = self.propose_version(heading, &[]);
         self.sign_offline(&proposal, operator);
         let variables = [("FINGERPRINT", &*proposal.fingerprint), ("NODE", "a2")];
