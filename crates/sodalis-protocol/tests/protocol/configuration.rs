@@ -202,3 +202,48 @@ fn unrecorded_version_cannot_change_the_number_of_groups() {
     let error = handover.check_successor_of(Some(&three)).unwrap_err().to_string();
     assert!(error.contains("replaced_group is d, but the groups are a, b and c"), "{error}");
 }
+
+#[test]
+fn cancelled_handover_keeps_earlier_signatures_valid_and_has_no_other_authority() {
+    let (first_epoch, party) = (TestConsortium::FIRST_EPOCH, Party::Group(GroupId::C));
+    let first = TestConsortium::new(5).consortium;
+    let successor_key = TestConsortium::get_rotated_key(&party);
+    let mut handover = first.get_latest().create_successor(first_epoch + 1000);
+    handover.replaced_group = Some(GroupId::C);
+    handover.groups.c.signing_key = successor_key.get_public_key();
+    handover.groups.c.authorities.push("the successor's authority".to_owned());
+    let (groups, base_version) = (first.get_latest().groups.clone(), Some(1));
+    let cancellation =
+        Configuration { groups, base_version, ..handover.create_successor(first_epoch + 10) };
+    let mut signed = TestConsortium::sign_configuration(handover);
+    signed.signatures.as_mut().unwrap().c =
+        successor_key.sign_digest(signed.configuration.compute_hash());
+    let history = first.create_extension(&[signed]).unwrap();
+
+    let replaced =
+        history.create_extension(&[TestConsortium::sign_configuration(cancellation)]).unwrap();
+    assert_eq!(
+        replaced.list_signing_keys(&party, first_epoch + 9),
+        history.list_signing_keys(&party, first_epoch + 9)
+    );
+    assert_eq!(
+        replaced.list_signing_keys(&party, first_epoch + 10),
+        [first.get_latest().groups.c.signing_key]
+    );
+    assert!(sodalis_base::trust::TrustSource::get_trust_set(&replaced, 0).authorities.is_empty());
+}
+
+#[test]
+fn endpoints_and_member_count_of_the_governing_version_outlast_a_pending_one() {
+    let first = TestConsortium::new(5);
+    let old = first.consortium.get_latest();
+    let mut new = old.create_successor(old.first_epoch + 16);
+    new.groups.a.endpoints = vec!["moved:1".into()];
+    new.members.pop_last();
+    let second = first.record_version(new.clone()).consortium;
+    let both = [&old.groups.a.endpoints[..], &new.groups.a.endpoints].concat();
+    assert_eq!(second.list_endpoints(GroupId::A, old.first_epoch), both);
+    assert_eq!(second.list_endpoints(GroupId::B, old.first_epoch), old.groups.b.endpoints);
+    assert_eq!(second.list_endpoints(GroupId::A, new.first_epoch), ["moved:1"]);
+    assert_eq!([old, &new].map(|it| second.get_max_member_count(it.first_epoch)), [5, 4]);
+}

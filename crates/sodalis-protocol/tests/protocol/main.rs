@@ -13,3 +13,4 @@ mod results;
 mod sealing;
 mod stored_formats;
 mod upgrade;
+mod version_recording;

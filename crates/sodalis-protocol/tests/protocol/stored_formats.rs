@@ -12,6 +12,7 @@ use sodalis_protocol::{Consortium, Digest, Gap, Gaps};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const ABANDONED_FILE: &str = "abandoned-version.toml";
+const RECORDED_FILE: &str = "recorded-version.toml";
 
 fn create_gaps(partial_count: usize) -> Gaps {
     let get_gap = |index| if index < partial_count { Gap::Epoch } else { Gap::Window };
@@ -45,6 +46,19 @@ fn history_with_an_abandoned_version_of_every_release_that_has_one_opens() {
     }
 }
 
+#[test]
+fn recorded_version_of_every_release_that_has_one_verifies() {
+    let releases = fs::read_dir(FIXTURES).unwrap().map(|it| it.unwrap().path().join("ledger"));
+    let directories = Vec::from_iter(releases.filter(|it| it.join(RECORDED_FILE).exists()));
+    assert!(!directories.is_empty());
+    for directory in directories {
+        let history: Consortium =
+            fs::read_to_string(directory.join(RECORDED_FILE)).unwrap().parse().unwrap();
+        let entry = decode_value(&fs::read(directory.join("version-entry")).unwrap()).unwrap();
+        assert_eq!(history.get_versions().last().unwrap().find_entry(), Some(entry));
+    }
+}
+
 fn create_abandoning_history(first: &Consortium) -> Consortium {
     let abandoned = first.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 1);
     let mut next = abandoned.create_successor(abandoned.first_epoch);
@@ -72,6 +86,12 @@ fn write_fixture() {
     fs::write(directory.join("consortium.toml"), keys.consortium.encode_file()).unwrap();
     let history = create_abandoning_history(&keys.consortium);
     fs::write(directory.join(ABANDONED_FILE), history.encode_file()).unwrap();
+    let successor = history.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 20);
+    let history =
+        TestConsortium { consortium: history.into() }.record_version(successor).consortium;
+    fs::write(directory.join(RECORDED_FILE), history.encode_file()).unwrap();
+    let entry = history.get_versions().last().unwrap().find_entry().unwrap();
+    fs::write(directory.join("version-entry"), encode_value(&entry)).unwrap();
     for (name, outcome) in [("published-entry", published), ("withheld-entry", withheld)] {
         let entry = keys.create_entry(keys.consortium.get_genesis(), outcome);
         fs::write(directory.join(name), encode_value(&entry)).unwrap();

@@ -8,3 +8,4 @@ mod outbox;
 mod receipts;
 mod store;
 mod timing;
+mod window;

@@ -3,6 +3,7 @@
 mod follower;
 mod refill;
 mod store;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;

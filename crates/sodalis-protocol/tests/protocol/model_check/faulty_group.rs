@@ -76,7 +76,9 @@ impl ProtocolModel {
         }));
         let mut justifications = Vec::from_iter(locks.iter().map(|&lock| (Some(lock), Vec::new())));
         for honest in list_selections(&world.transcript.list_inputs(instance)) {
-            justifications.extend(values.iter().map(|&own| (None, [&honest[..], &[own]].concat())));
+            // The rules compare inputs without their versions.
+            let own_inputs = values.iter().filter(|it| it.get_version_fingerprint().is_none());
+            justifications.extend(own_inputs.map(|&own| (None, [&honest[..], &[own]].concat())));
         }
         for honest in list_selections(&view_changes) {
             for (lock, inputs) in &justifications {
@@ -132,8 +134,10 @@ impl ProtocolModel {
         }
         let approval = (open.unsigned_entry.as_ref())
             .map(|entry| forge_signature(EntryApproval { epoch, group, entry_hash: entry.hash }));
-        let vote = (value == Value::Failure).then(|| create_abort_vote(epoch, group));
-        EpochStatements { outcome: own, vote, approval, ..EpochStatements::default() }
+        let vote = (value.replace_version(None) == Value::Failure)
+            .then(|| create_abort_vote(epoch, group));
+        let versions = self.versions.by_fingerprint.clone();
+        EpochStatements { outcome: own, versions, vote, approval, ..EpochStatements::default() }
     }
 }
 

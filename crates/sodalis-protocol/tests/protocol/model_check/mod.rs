@@ -12,6 +12,8 @@ mod group;
 mod model;
 mod properties;
 mod transcript;
+pub mod versions;
+mod window_walk;
 
 use sodalis_protocol::agreement::{Subject, View};
 use sodalis_protocol::{GroupId, GroupSet};
@@ -36,6 +38,9 @@ pub struct Scenario {
     /// Whether an honest group may abort at any time.
     has_timeouts: bool,
     restart_count: usize,
+    /// The groups whose pools have a proposal, each with its index among two rivals. If there is any, the
+    /// faulty group has both.
+    pools: &'static [(GroupId, usize)],
     weakening: Option<Weakening>,
 }
 
@@ -72,6 +77,7 @@ const MANIFEST: Scenario = Scenario {
     max_view: 1,
     has_timeouts: false,
     restart_count: 0,
+    pools: &[],
     weakening: None,
 };
 const OUTCOME: Scenario = Scenario {
@@ -81,6 +87,9 @@ const OUTCOME: Scenario = Scenario {
     ..MANIFEST
 };
 const TWO_EPOCHS: Scenario = Scenario { epoch_count: 2, max_view: 0, ..OUTCOME };
+const ONE_POOL: &[(GroupId, usize)] = &[(GroupId::A, 0)];
+const RIVAL_POOLS: &[(GroupId, usize)] = &[(GroupId::D, 0), (GroupId::C, 1), (GroupId::A, 0)];
+const EQUAL_POOLS: &[(GroupId, usize)] = &[(GroupId::D, 0), (GroupId::C, 0), (GroupId::A, 0)];
 const HEALTHY_MEMBER: Scenario = Scenario { member: Member::Healthy, ..MANIFEST };
 
 /// Among three groups, a second manifest needs the restart of both honest ones.
@@ -140,6 +149,29 @@ fn two_epochs_keep_one_chain() {
 }
 
 #[test]
+fn proposal_that_one_group_knows_fails_no_epoch() {
+    for groups in SIZES {
+        check_scenario(Scenario { groups, pools: ONE_POOL, has_timeouts: false, ..OUTCOME });
+    }
+}
+
+#[test]
+fn rival_proposals_give_one_outcome() {
+    check_scenario(Scenario { groups: GroupSet::THREE, pools: RIVAL_POOLS, ..OUTCOME });
+    check_scenario(Scenario { max_view: 0, pools: RIVAL_POOLS, ..OUTCOME });
+}
+
+#[test]
+fn two_epochs_record_one_version() {
+    let scenario = Scenario { groups: GroupSet::THREE, pools: EQUAL_POOLS, ..TWO_EPOCHS };
+    check_scenario(scenario);
+    // Group c leads view 1 of the second epoch, and proposes each rival there.
+    let faulty_group = Some(GroupId::C);
+    let pools = &[(GroupId::A, 1), (GroupId::B, 0)];
+    check_scenario(Scenario { faulty_group, pools, max_view: 1, has_timeouts: false, ..scenario });
+}
+
+#[test]
 fn weakened_rules_are_caught() {
     for groups in SIZES {
         expect_violation(Scenario { groups, ..MANIFEST }, Weakening::Quorum, UNIQUE);
@@ -151,8 +183,12 @@ fn weakened_rules_are_caught() {
     expect_violation(HEALTHY_MEMBER, Weakening::CertificateWait, INCLUDES_HEALTHY);
 }
 
-/// Takes a random number of random steps through two whole epochs.
+/// Takes a random number of random steps through two whole epochs, without and with proposed versions.
 fn check_random_walk(seed: u64) {
+    [0, 1 + seed as usize % 3].into_iter().for_each(|it| check_walk_with_pools(seed, it));
+}
+
+fn check_walk_with_pools(seed: u64, pool_index: usize) {
     let mut draws = (0..).map(|index: u64| compute_fingerprint(&(seed, index)) as usize);
     let mut draw_index = |count: usize| draws.next().unwrap() % count;
     let groups = SIZES[draw_index(SIZES.len())];
@@ -167,6 +203,7 @@ fn check_random_walk(seed: u64) {
         has_timeouts: draw_index(3) == 0,
         // Old disks and a faulty group are two faults, which can give an epoch two outcomes.
         restart_count: if faulty_group.is_none() { draw_index(2) } else { 0 },
+        pools: [&[], ONE_POOL, RIVAL_POOLS, EQUAL_POOLS][pool_index],
         weakening: None,
     };
     let model = ProtocolModel::new(scenario);

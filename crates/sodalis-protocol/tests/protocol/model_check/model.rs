@@ -15,6 +15,7 @@ use stateright::{Model, Property};
 use super::faulty_group::{FaultyMessage, create_abort_vote};
 use super::group::{HonestGroup, compute_fingerprint};
 use super::transcript::{Content, Transcript};
+use super::versions::Versions;
 use super::{Member, Scenario, Weakening};
 use crate::group::{FIRST, ID, create_default_planner};
 
@@ -35,6 +36,7 @@ pub struct ProtocolModel {
     pub consortium: Arc<Consortium>,
     /// Every manifest that a group can seal, by epoch and hash.
     pub manifests: BTreeMap<Epoch, BTreeMap<Digest, Arc<Manifest>>>,
+    pub versions: Versions,
     /// The result of each [`Step::Plan`], by the fingerprint of its inputs.
     plans: Mutex<HashMap<u64, Arc<HonestGroup>>>,
 }
@@ -83,8 +85,14 @@ impl ProtocolModel {
         let member_count = RELIABLE_MEMBER_COUNT + 1;
         let consortium =
             TestConsortium::with_groups(scenario.groups, member_count, |_| {}).consortium;
-        let mut model =
-            Self { scenario, consortium, manifests: BTreeMap::new(), plans: Mutex::default() };
+        let versions = Versions::new(consortium.clone());
+        let mut model = Self {
+            scenario,
+            consortium,
+            manifests: BTreeMap::new(),
+            versions,
+            plans: Mutex::default(),
+        };
         let names = Vec::from_iter((0..member_count).map(TestConsortium::get_member_name));
         for epoch in model.list_epochs() {
             let certified = model.list_member_certificates(epoch).into_iter();
@@ -145,7 +153,12 @@ impl ProtocolModel {
                 [BODY_HASH, FORGED_HASH]
                     .map(|hash| Value::Result { manifest_hash, body_hash: Some(hash) })
             });
-        results.chain([Value::Failure]).collect()
+        let fingerprints =
+            self.versions.by_fingerprint.keys().filter(|_| !self.scenario.pools.is_empty());
+        let add_versions = |value: Value| {
+            fingerprints.clone().map(move |&it| value.replace_version(Some(it))).chain([value])
+        };
+        results.chain([Value::Failure]).flat_map(add_versions).collect()
     }
 
     /// Returns how many honest signatures complete a certificate that needs `quorum`.
@@ -175,8 +188,11 @@ impl ProtocolModel {
         certified.collect()
     }
 
-    fn create_initial_state(&self) -> GroupState {
+    fn create_initial_state(&self, id: GroupId) -> GroupState {
         let mut state = GroupState::new(self.consortium.get_genesis());
+        for &(_, index) in self.scenario.pools.iter().filter(|(group, _)| *group == id) {
+            state.apply_record(Record::AddProposal(self.versions.rivals[index].clone()));
+        }
         for epoch in self.list_epochs() {
             for certificate in
                 (0..RELIABLE_MEMBER_COUNT).map(|it| create_certificate(epoch, it, ID))
@@ -280,7 +296,8 @@ impl ProtocolModel {
 
     fn sign_state(&self, world: &World, id: GroupId, state: GroupState) -> Arc<HonestGroup> {
         let store = self.create_store(world, &state);
-        HonestGroup::sign_state(id, state, &store, &self.consortium)
+        let history = self.versions.get_history(&state);
+        HonestGroup::sign_state(id, state, &store, &history)
     }
 
     fn run_planner(
@@ -309,7 +326,12 @@ impl ProtocolModel {
             leadership_millis: LEADERSHIP_MILLIS,
             view_timers: &ViewTimers::from_iter(has_timer_expired.then_some(((instance, view), 0))),
             min_outcome_epoch: if has_outcome { FIRST } else { Epoch(u64::MAX) },
-            ..create_default_planner(group.id, &self.consortium, &group.state, &store)
+            ..create_default_planner(
+                group.id,
+                &self.versions.get_history(&group.state),
+                &group.state,
+                &store,
+            )
         }
         .create_plan();
         for record in &mut plan.records {
@@ -359,8 +381,8 @@ impl ProtocolModel {
         next
     }
 
-    fn restart_group(&self) -> GroupState {
-        let mut state = self.create_initial_state();
+    fn restart_group(&self, id: GroupId) -> GroupState {
+        let mut state = self.create_initial_state(id);
         if self.scenario.weakening != Some(Weakening::Fence) {
             state.apply_record(Record::Fence(FenceRecord::Begin {
                 incarnation: 1,
@@ -379,9 +401,18 @@ impl Model for ProtocolModel {
 
     fn init_states(&self) -> Vec<World> {
         let Scenario { groups, faulty_group, member, .. } = self.scenario;
-        let (state, store) = (self.create_initial_state(), StatementStore::default());
-        let groups = (groups.into_iter().filter(|&id| Some(id) != faulty_group))
-            .map(|id| (id, HonestGroup::sign_state(id, state.clone(), &store, &self.consortium)));
+        let store = StatementStore::default();
+        let groups = (groups.into_iter().filter(|&id| Some(id) != faulty_group)).map(|id| {
+            (
+                id,
+                HonestGroup::sign_state(
+                    id,
+                    self.create_initial_state(id),
+                    &store,
+                    &self.consortium,
+                ),
+            )
+        });
         vec![World {
             groups: groups.collect(),
             transcript: Arc::default(),
@@ -427,7 +458,7 @@ impl Model for ProtocolModel {
             }
             Step::Restart(id) => {
                 restart_count += 1;
-                self.sign_state(world, id, self.restart_group())
+                self.sign_state(world, id, self.restart_group(id))
             }
             Step::Plan(id, input) => self.plan_with_cache(world, id, &input),
         };

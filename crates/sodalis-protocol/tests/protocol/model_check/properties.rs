@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sodalis_protocol::agreement::{Instance, Subject, Value};
 use sodalis_protocol::epoch::{LocalVote, Planner, Record, StatementStore, ViewTimers};
 use sodalis_protocol::ledger::{Manifest, Outcome, UnsignedEntry};
-use sodalis_protocol::{Epoch, GroupSet};
+use sodalis_protocol::{Digest, Epoch, GroupSet};
 use stateright::Property;
 
 use super::Member;
@@ -61,12 +61,29 @@ pub fn list_properties() -> Vec<Property<ProtocolModel>> {
             model.scenario.has_timeouts
                 || model.scenario.groups == GroupSet::THREE
                 || (model.list_instances()).all(|instance| {
-                    !model.list_decisions(world, instance).contains(&Value::Failure)
+                    model
+                        .list_decisions(world, instance)
+                        .iter()
+                        .all(|it| it.get_manifest_hash().is_some())
                 })
         }),
         always(
             "a group approves only the chain of decided outcomes",
             ProtocolModel::are_approvals_chained,
+        ),
+        always("the decided versions form one history", |model, world| {
+            model.versions.find_history(model.list_decided_versions(world)).is_some()
+        }),
+        Property::sometimes(
+            "the last pooled proposal is decided",
+            |model: &ProtocolModel, world| {
+                let decided = model.list_decided_versions(world);
+                model.scenario.pools.last().is_none_or(|&(_, index)| {
+                    decided.iter().any(|(_, it)| {
+                        model.versions.by_fingerprint[it] == model.versions.rivals[index]
+                    })
+                })
+            },
         ),
         Property::sometimes(
             "all groups decide, in the last view",
@@ -102,6 +119,14 @@ impl ProtocolModel {
             .collect()
     }
 
+    fn list_decided_versions(&self, world: &World) -> Vec<(Epoch, Digest)> {
+        let list_versions = |epoch| {
+            let values = self.list_decisions(world, Instance { epoch, subject: Subject::Outcome });
+            values.into_iter().filter_map(move |it| Some((epoch, it.get_version_fingerprint()?)))
+        };
+        self.list_epochs().flat_map(list_versions).collect()
+    }
+
     fn get_manifest(&self, epoch: Epoch, value: Value) -> &Manifest {
         &self.manifests[&epoch][&value.get_manifest_hash().unwrap()]
     }
@@ -117,14 +142,17 @@ impl ProtocolModel {
         let mut expected_hash = Some(self.consortium.get_genesis().hash);
         self.list_epochs().all(|epoch| {
             let instance = Instance { epoch, subject: Subject::Outcome };
-            let outcome = self.list_decisions(world, instance).pop_first().map(|value| {
+            let decision = self.list_decisions(world, instance).pop_first();
+            let fingerprint = decision.and_then(Value::get_version_fingerprint);
+            let proposal = fingerprint.map(|it| self.versions.by_fingerprint[&it].clone());
+            let outcome = decision.map(|value| {
                 value.get_body_hash().map_or(Outcome::Failed, |body_hash| Outcome::Published {
                     manifest: self.get_manifest(epoch, value).clone().into(),
                     body_hash,
                 })
             });
             expected_hash = (expected_hash.zip(outcome)).map(|(previous_hash, outcome)| {
-                UnsignedEntry::new(epoch, previous_hash, outcome, None).hash
+                UnsignedEntry::new(epoch, previous_hash, outcome, proposal).hash
             });
             world.transcript.list_statements(instance).all(|signed| match signed.content {
                 Content::Approval(hash) => Some(hash) == expected_hash,
@@ -148,7 +176,12 @@ impl ProtocolModel {
                     unix_millis: self.get_close_millis() + 6_000 + round * ROUND_MILLIS,
                     leadership_millis: 1_000 + round * ROUND_MILLIS,
                     view_timers: timers.entry(id).or_default(),
-                    ..create_default_planner(id, &self.consortium, &group.state, &store)
+                    ..create_default_planner(
+                        id,
+                        &self.versions.get_history(&group.state),
+                        &group.state,
+                        &store,
+                    )
                 }
                 .create_plan();
                 timers.insert(id, plan.view_timers);
@@ -162,7 +195,8 @@ impl ProtocolModel {
                 let state = group.apply_records(
                     plan.records.into_iter().chain(bodies).chain(votes).chain(entries),
                 );
-                *group = HonestGroup::sign_state(id, state, &store, &self.consortium);
+                let history = self.versions.get_history(&state);
+                *group = HonestGroup::sign_state(id, state, &store, &history);
             }
             groups.values().all(|group| group.state.get_head().next_epoch >= end_epoch)
         })
