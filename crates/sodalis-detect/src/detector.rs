@@ -41,6 +41,8 @@ pub const PREPARATIONS: [Preparation; 6] = [
 pub struct EpochReport {
     pub report: Report,
     pub evidence: Evidence,
+    /// Whether an exporter's traffic is being learned as ordinary, so that its floods can be missed.
+    pub has_warm_up: bool,
 }
 
 /// Merges the [`Counts`] of a member's collectors and applies the detection rules.
@@ -206,6 +208,7 @@ impl Detector {
         self.finish_close();
         // Each window's contents show through its own limit already, so this shows a prober nothing new.
         self.ipv6.other_window_bytes = self.ipv4.count_window_bytes();
+        let has_warm_up = self.floods.feeds.has_warm_up(&self.rules);
         let dropped_entry_count = self.floods.close_epoch(epoch, &self.rules, &mut output)
             + self.ipv4.close_epoch(
                 epoch,
@@ -226,7 +229,7 @@ impl Detector {
         retain_heaviest_sources(&mut evidence.sources);
         evidence.warnings =
             list_warnings(mem::take(&mut self.anomalies), dropped_entry_count as u64);
-        EpochReport { report, evidence }
+        EpochReport { report, evidence, has_warm_up }
     }
 }
 

@@ -223,7 +223,7 @@ impl Intake {
         shared.has_batches.notify_one();
 
         let has_started = output.is_none() || epoch <= shared.get_start_epoch();
-        let EpochReport { mut report, evidence } = output.unwrap_or_default();
+        let EpochReport { mut report, evidence, has_warm_up } = output.unwrap_or_default();
         let causes = [
             (LossCause::GatewayStarted, has_started),
             (LossCause::MemoryLimit, report.activity.is_incomplete),
@@ -231,6 +231,9 @@ impl Intake {
         losses.extend(causes.iter().filter(|cause| cause.1).map(|cause| Loss::from(cause.0)));
         losses.extend(shared.take_queue_loss(epoch).map(Loss::from));
         shared.track_faults(first_unreported, epoch, &mut losses);
+        if has_warm_up && losses.iter().all(|loss| loss.cause.get_gap().is_none()) {
+            losses.insert(LossCause::WindowGap.into());
+        }
         shared.track_overflows(first_unreported, epoch, &mut losses);
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
         let report = Arc::new(report);

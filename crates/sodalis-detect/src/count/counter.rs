@@ -33,6 +33,8 @@ const PREDATES_EXPORTER: u8 = 0x20;
 /// The index of the vector, or this whole mask for none.
 const VECTOR_INDEX_MASK: u8 = 0x1f;
 const _: () = assert!(Vector::ALL.len() <= VECTOR_INDEX_MASK as usize);
+/// The bytes of the record are no multiple of its packets.
+const HAS_MIXED_LENGTHS: u8 = 0x80;
 
 /// The IP protocol of each [`Observation::protocol_code`].
 pub const CODED_PROTOCOLS: [u8; 4] = [0, TCP, UDP, ICMP];
@@ -76,7 +78,7 @@ pub struct Observation<Host, Address> {
     /// either ICMP version.
     pub protocol_code: u8,
     class: u8,
-    /// The index in [`Purpose::ALL`].
+    /// The index in [`Purpose::ALL`], and [`HAS_MIXED_LENGTHS`].
     purpose_index: u8,
 }
 
@@ -104,7 +106,11 @@ impl<Host, Address> Observation<Host, Address> {
     /// Returns the result of [`classify_record`].
     pub fn get_flood_class(&self) -> Option<(Vector, Purpose)> {
         let vector = Vector::ALL.get(usize::from(self.class & VECTOR_INDEX_MASK))?;
-        Some((*vector, *Purpose::ALL.get(usize::from(self.purpose_index))?))
+        Some((*vector, *Purpose::ALL.get(usize::from(self.purpose_index & !HAS_MIXED_LENGTHS))?))
+    }
+
+    pub fn has_mixed_lengths(&self) -> bool {
+        self.purpose_index & HAS_MIXED_LENGTHS != 0
     }
 
     pub fn get_flow_kind(&self) -> FlowKind {
@@ -139,11 +145,13 @@ fn create_observation<F: AddressFamily>(
         Some((_, port)) => (if record.protocol == Some(TCP) { TCP_CODE } else { UDP_CODE }, port),
         None => (if record.is_icmp() { ICMP_CODE } else { 0 }, 0),
     };
+    let packet_bytes = get_packet_bytes(record);
+    let equal_bytes = count_packets(record).wrapping_mul(packet_bytes.into());
     Observation {
         end_deciseconds: 0,
-        packet_bytes: get_packet_bytes(record),
+        packet_bytes,
         source_port: record.get_ports().map_or(0, |ports| ports.0),
-        purpose_index: 0,
+        purpose_index: u8::from(record.bytes.unwrap_or(0) != equal_bytes) * HAS_MIXED_LENGTHS,
         host: F::get_host(source),
         destination,
         sampled_packets: count_packets(record).try_into().unwrap_or(u32::MAX),
@@ -210,7 +218,7 @@ impl<F: AddressFamily> FamilyCounts<F> {
         let end_deciseconds = end_millis.div_euclid(MILLIS_PER_DECISECOND);
         self.observations.push(Observation {
             end_deciseconds: end_deciseconds.clamp(i16::MIN.into(), i16::MAX.into()) as i16,
-            purpose_index: purpose as u8,
+            purpose_index: observation.purpose_index | purpose as u8,
             class: observation.class | (u8::from(record.predates_exporter) * PREDATES_EXPORTER),
             ..observation
         });

@@ -11,7 +11,7 @@ use super::buckets::Buckets;
 use super::classify::Purpose;
 use super::destinations::{Destination, Destinations, Surge, Surges, TrafficKey};
 use super::senders::Senders;
-use super::shapes::MIN_GROWTH;
+use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::report::evidence::{FloodedDestination, MAX_LIST_LENGTH};
 use crate::report::output::Output;
@@ -48,7 +48,8 @@ impl LargeSurges {
             for sender in senders {
                 let is_usual = sender.growth > 0.0 && sender.growth <= MIN_GROWTH;
                 for row in &rows[sender.rows.clone()] {
-                    let is_connection = row.purpose == Purpose::Segment && sender.has_mixed_flags;
+                    let is_connection =
+                        row.purpose == Purpose::Segment && sender.mixed_samples > 0.0;
                     if is_usual || sender.carries_data || is_connection {
                         parts.entry(row.get_key()).and_modify(|[it, _]| row.add_to_buckets(it));
                     }

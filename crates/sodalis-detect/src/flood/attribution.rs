@@ -11,7 +11,8 @@ use super::destinations::{Surge, Surges, TrafficKey};
 use super::partition::EpochContext;
 use super::row::FloodRow;
 use super::senders::Senders;
-use super::shapes::{MIN_GROWTH, Shape, Verdict, judge_rows};
+use super::shapes::Shape;
+use super::verdicts::{MIN_GROWTH, Suspicion, Verdict, judge_rows};
 use crate::address::AddressFamily;
 use crate::count::classify::FIRST_EPHEMERAL_PORT;
 use crate::scan::row::SaturatingSet;
@@ -20,8 +21,12 @@ use crate::scan::row::SaturatingSet;
 /// suspects of a group, only the certain ones count.
 const DOUBTS_PER_INNOCENT: u32 = 32;
 const DOUBTS_PER_SLOW_SENDER: u32 = 2;
-/// The load in packets from which half as many streams suffice.
+/// The load in packets from which three bulk transfers are a flood.
 const OVERWHELMING_LOAD: f32 = 3.0;
+/// The load from which one sender of SYN-ACKs or of unserved packets suffices, which is a whole threshold.
+const WHOLE_LOAD: f32 = 4.0;
+/// Suspects that are like clients belong to a crowd if other senders add this part of their traffic.
+const MIN_CROWD_FRACTION: f32 = 0.5;
 /// A kind of reflector joins the flood of other kinds if it has this load, or this many senders.
 const MIN_JOINING_LOAD: f32 = 1.0 / 16.0;
 const MIN_JOINING_SENDER_COUNT: u32 = 6;
@@ -81,6 +86,11 @@ type GroupKey = (u128, Vector, Shape);
 #[derive(Default)]
 struct Suspects {
     count: u32,
+    /// Without the slow ones. The hosts of one source count once where a provider's servers would be suspects.
+    independent_count: u32,
+    last_source: Option<u64>,
+    /// The sum of [`Suspicion::proof`].
+    proof: f32,
     /// Their traffic, as a fraction of what a flood of their shape needs.
     load: Buckets,
 }
@@ -88,6 +98,8 @@ struct Suspects {
 impl Suspects {
     fn merge_suspects(&mut self, other: &Self) {
         self.count += other.count;
+        self.independent_count += other.independent_count;
+        self.proof += other.proof;
         self.load.merge_buckets(&other.load);
     }
 }
@@ -97,7 +109,7 @@ struct Group {
     /// Whether the target is flooded with the vector even without these senders.
     is_flooded: bool,
     doubt_count: u32,
-    uncertain: Suspects,
+    all: Suspects,
     certain: Suspects,
 }
 
@@ -105,45 +117,54 @@ struct Group {
 struct Suspect {
     key: GroupKey,
     rows: Range<usize>,
-    is_certain: bool,
+    suspicion: Suspicion,
+}
+
+/// The verdicts on the senders of one partition.
+#[derive(Default)]
+struct Survey {
+    groups: HashMap<GroupKey, Group>,
+    suspects: Vec<Suspect>,
+    /// The traffic of the suspects, by [`Suspicion::is_like_client`].
+    traffic: HashMap<(TrafficKey, bool), Buckets>,
 }
 
 /// Sets [`Senders::is_attributed`] in all `partitions`. The `flooded_keys` exceed their threshold
-/// whatever the suspects add. Returns the surges with attributed rows, and the vector of those rows.
+/// whatever the suspects add. Returns the surges with attributed rows, and the vector and traffic of those.
 pub fn attribute_floods<F: AddressFamily>(
     partitions: &mut [Senders<F>],
     flooded_keys: &HashSet<TrafficKey>,
     context: &EpochContext<F>,
-) -> HashMap<TrafficKey, Vector> {
+) -> HashMap<TrafficKey, (Vector, Buckets)> {
     let mut attributed = HashMap::default();
     mark_shared_source_ports(partitions);
     let row_count = partitions.iter().map(|senders| senders.rows.len()).sum();
     let parallelism = context.parallelism.limit_to_elements(row_count);
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
-        let surveys = parallelism
-            .map_tasks(partitions.iter(), |it| find_groups(it, scope, flooded_keys, context));
-        let mut groups = HashMap::<GroupKey, Group>::default();
-        for (key, part) in surveys.iter().flat_map(|(groups, _)| groups) {
-            let group = groups.entry(*key).or_default();
-            group.is_flooded |= part.is_flooded;
-            group.doubt_count += part.doubt_count;
-            group.uncertain.merge_suspects(&part.uncertain);
-            group.certain.merge_suspects(&part.certain);
-        }
-        let floods = select_floods(groups);
-        for (senders, (_, suspects)) in partitions.iter_mut().zip(surveys) {
-            for Suspect { key, rows, is_certain } in suspects {
-                if floods.get(&key).is_some_and(|&needs_certainty| is_certain || !needs_certainty) {
-                    for index in rows {
-                        let row = &senders.rows[index];
-                        if std::mem::replace(&mut senders.is_attributed[index], true) {
-                            continue;
-                        }
-                        let vector = attributed
-                            .entry(scope.get_key(row))
-                            .or_insert(row.get_reported_vector());
-                        *vector = row.get_reported_vector().max(*vector);
-                    }
+        let mut surveys =
+            parallelism.map_tasks(partitions.iter(), |it| judge_senders(it, scope, context));
+        let crowded_keys = find_crowds(&surveys, context.surges);
+        parallelism.map_tasks(surveys.iter_mut().zip(&*partitions), |(survey, senders)| {
+            survey.suspects.retain(|Suspect { rows, suspicion, .. }| {
+                !(suspicion.is_like_client
+                    && crowded_keys.contains(&scope.get_key(&senders.rows[rows.start])))
+            });
+            add_up_suspects(survey, senders, scope, flooded_keys, context);
+        });
+        let floods = select_floods(&surveys);
+        for (senders, survey) in partitions.iter_mut().zip(surveys) {
+            let is_flooder = |Suspect { key, suspicion, .. }: &Suspect| {
+                floods.get(key).is_some_and(|&needs_certainty| suspicion.is_certain || !needs_certainty)
+                    // Only a shared length ties a slow stream to the flood.
+                    && !(suspicion.is_slow && key.2 == Shape::OtherStream)
+            };
+            for index in survey.suspects.into_iter().filter(is_flooder).flat_map(|it| it.rows) {
+                if !std::mem::replace(&mut senders.is_attributed[index], true) {
+                    let row = &senders.rows[index];
+                    let empty = (row.get_reported_vector(), Buckets::default());
+                    let (vector, traffic) = attributed.entry(scope.get_key(row)).or_insert(empty);
+                    *vector = row.get_reported_vector().max(*vector);
+                    row.add_to_buckets(traffic);
                 }
             }
         }
@@ -153,61 +174,108 @@ pub fn attribute_floods<F: AddressFamily>(
 }
 
 /// Judges the rows of `senders` that are not attributed yet, for each target of `scope`.
-fn find_groups<F: AddressFamily>(
+fn judge_senders<F: AddressFamily>(
     senders: &Senders<F>,
     scope: Scope,
-    flooded_keys: &HashSet<TrafficKey>,
     context: &EpochContext<F>,
-) -> (HashMap<GroupKey, Group>, Vec<Suspect>) {
-    let (mut groups, mut suspects) = (HashMap::<GroupKey, Group>::default(), Vec::new());
+) -> Survey {
+    let (mut survey, mut rows) = (Survey::default(), Vec::new());
     let get_target = |row: &FloodRow<F>| (scope.get_target(row), row.vector);
-    let mut rows = Vec::new();
     for sender in &senders.senders {
         let mut end = sender.rows.start;
         for run in senders.rows[sender.rows.clone()].chunk_by(|a, b| get_target(a) == get_target(b))
         {
             let indices = end..end + run.len();
             end = indices.end;
-            rows.clear();
-            let open_indices = indices.clone().filter(|&index| !senders.is_attributed[index]);
-            rows.extend(open_indices.map(|index| senders.rows[index]));
-            let Some(first) = rows.first() else { continue };
-            let (target, vector) = get_target(first);
+            senders.copy_open_rows(indices.clone(), &mut rows);
+            let Some((target, vector)) = rows.first().map(get_target) else { continue };
+            let mut cast_doubt = |vector, shape| {
+                survey.groups.entry((target, vector, shape)).or_default().doubt_count +=
+                    DOUBTS_PER_INNOCENT;
+            };
             // Sampling hides the first fragments of some other senders with the same traffic.
             if rows.iter().any(|row| row.is_fragment() && !row.vector.is_reflection()) {
-                let key = (target, Vector::Fragment, Shape::Amplified);
-                groups.entry(key).or_default().doubt_count += DOUBTS_PER_INNOCENT;
+                cast_doubt(Vector::Fragment, Shape::Amplified);
             }
-            let surge = scope.find_surge(first, context);
-            let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
-            let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
             match judge_rows(&rows, sender, scope == Scope::Address, context) {
                 Verdict::Unknown => {}
-                Verdict::Innocent(shape) => {
-                    groups.entry((target, vector, shape)).or_default().doubt_count +=
-                        DOUBTS_PER_INNOCENT;
+                // Some of the answers to a resolver are large.
+                Verdict::Innocent(Shape::Lookups) => cast_doubt(vector, Shape::Amplified),
+                // A NAT address has the connections of many such senders.
+                Verdict::Innocent(Shape::OtherStream) if vector != Vector::Udp => {
+                    cast_doubt(vector, Shape::OtherStream);
+                    cast_doubt(vector, Shape::ManyFlows);
                 }
-                Verdict::Slow(shape) => {
-                    groups.entry((target, vector, shape)).or_default().doubt_count +=
-                        DOUBTS_PER_SLOW_SENDER
-                }
-                Verdict::Suspect { shape, .. }
-                    if is_trusted || (is_initial && !shape.is_unambiguous()) => {}
-                Verdict::Suspect { shape, is_certain } => {
-                    let key = (target, vector, shape);
-                    let Group { uncertain, certain, is_flooded, .. } =
-                        groups.entry(key).or_default();
-                    *is_flooded |= flooded_keys.contains(&first.get_key())
-                        && scope.is_flood_target(first, context.surges);
-                    let group = if is_certain { certain } else { uncertain };
-                    group.count += 1;
-                    add_load(&mut group.load, &rows, shape, scope, context);
-                    suspects.push(Suspect { key, rows: indices, is_certain });
+                Verdict::Innocent(shape) => cast_doubt(vector, shape),
+                Verdict::Suspect(shape, suspicion) => {
+                    let surge = scope.find_surge(&rows[0], context);
+                    let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
+                    let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
+                    if is_trusted || (is_initial && !shape.is_unambiguous()) {
+                        continue;
+                    }
+                    let key = (scope.get_key(&rows[0]), suspicion.is_like_client);
+                    let traffic = survey.traffic.entry(key).or_default();
+                    rows.iter().for_each(|row| row.add_to_buckets(traffic));
+                    let mut add_suspect = |shape, suspicion| {
+                        let (key, rows) = ((target, vector, shape), indices.clone());
+                        survey.suspects.push(Suspect { key, rows, suspicion });
+                    };
+                    add_suspect(shape, suspicion);
+                    if suspicion.is_other_stream {
+                        add_suspect(
+                            Shape::OtherStream,
+                            Suspicion { is_certain: false, ..suspicion },
+                        );
+                    }
                 }
             }
         }
     }
-    (groups, suspects)
+    survey
+}
+
+/// Returns the surges in which the suspects that are like clients are only the heaviest of many senders.
+/// The excess has no ordinary traffic, so a prober cannot measure that.
+fn find_crowds(surveys: &[Survey], surges: &Surges) -> HashSet<TrafficKey> {
+    let mut traffic = HashMap::<_, Buckets>::default();
+    for (key, part) in surveys.iter().flat_map(|survey| &survey.traffic) {
+        traffic.entry(*key).or_default().merge_buckets(part);
+    }
+    let get_packets = |key| traffic.get(&key).map_or(0.0, |it| it.find_peak().packets);
+    let crowds = surges.by_key.iter().filter(|&(&key, surge)| {
+        let [others, clients] = [false, true].map(|it| get_packets((key, it)));
+        surge.excess.packets - others - clients >= MIN_CROWD_FRACTION * clients
+    });
+    crowds.map(|(&key, _)| key).collect()
+}
+
+fn add_up_suspects<F: AddressFamily>(
+    survey: &mut Survey,
+    senders: &Senders<F>,
+    scope: Scope,
+    flooded_keys: &HashSet<TrafficKey>,
+    context: &EpochContext<F>,
+) {
+    let mut rows = Vec::new();
+    for Suspect { key: key @ (.., shape), rows: indices, suspicion } in &survey.suspects {
+        senders.copy_open_rows(indices.clone(), &mut rows);
+        let Group { is_flooded, doubt_count, all, certain } =
+            survey.groups.entry(*key).or_default();
+        *is_flooded |= flooded_keys.contains(&rows[0].get_key())
+            && scope.is_flood_target(&rows[0], context.surges);
+        *doubt_count += DOUBTS_PER_SLOW_SENDER * u32::from(suspicion.is_slow);
+        for suspects in std::iter::once(all).chain(suspicion.is_certain.then_some(certain)) {
+            suspects.count += 1;
+            if !suspicion.is_slow {
+                let source = rows[0].get_source();
+                let is_new_source = suspects.last_source.replace(source) != Some(source);
+                suspects.independent_count += u32::from(is_new_source || *shape == Shape::Unserved);
+                suspects.proof += suspicion.proof;
+                add_load(&mut suspects.load, &rows, *shape, scope, context);
+            }
+        }
+    }
 }
 
 /// Adds those of `rows` whose vector surges. A steady stream of new senders is therefore no flood.
@@ -218,7 +286,7 @@ fn add_load<F: AddressFamily>(
     scope: Scope,
     context: &EpochContext<F>,
 ) {
-    let min_load = shape.get_requirements().min_load;
+    let min_load = shape.get_requirements(rows[0].vector).min_load;
     for row in rows {
         let Some(Surge { threshold, initial_packets, .. }) = scope.find_surge(row, context) else {
             continue;
@@ -238,20 +306,30 @@ fn add_load<F: AddressFamily>(
 }
 
 /// Returns the groups that are floods, each with whether only its certain suspects take part.
-fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
+fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, bool> {
+    let mut groups = HashMap::<GroupKey, Group>::default();
+    for (key, part) in surveys.iter().flat_map(|survey| &survey.groups) {
+        let group = groups.entry(*key).or_default();
+        group.is_flooded |= part.is_flooded;
+        group.doubt_count += part.doubt_count;
+        group.all.merge_suspects(&part.all);
+        group.certain.merge_suspects(&part.certain);
+    }
     // One attack often uses many kinds of reflector, so their loads add up.
     let mut reflected_loads = HashMap::<u128, f32>::default();
     let mut candidates = Vec::new();
     for (key @ (target, vector, shape), group) in groups {
-        let Group { is_flooded, doubt_count, uncertain, certain: mut suspects } = group;
-        let needs_certainty = doubt_count >= suspects.count + uncertain.count;
-        if !needs_certainty {
-            suspects.merge_suspects(&uncertain);
-        }
+        let Group { is_flooded, doubt_count, all, certain } = group;
+        let needs_certainty = doubt_count >= all.count;
+        let suspects = if needs_certainty { certain } else { all };
         let peak = suspects.load.find_peak();
-        let sender_weight =
-            if peak.packets >= OVERWHELMING_LOAD && shape == Shape::Stream { 2 } else { 1 };
-        if sender_weight * suspects.count < shape.get_requirements().min_sender_count {
+        let min_sender_count = match shape {
+            Shape::Stream(_) if peak.packets >= OVERWHELMING_LOAD => 3,
+            Shape::Unserved if peak.packets >= WHOLE_LOAD => 1,
+            Shape::Answers if peak.packets >= WHOLE_LOAD && vector == Vector::SynAck => 1,
+            _ => shape.get_requirements(vector).min_sender_count,
+        };
+        if suspects.independent_count < min_sender_count || suspects.proof < 1.0 {
             continue;
         }
         let load =
@@ -276,15 +354,13 @@ fn select_floods(groups: HashMap<GroupKey, Group>) -> HashMap<GroupKey, bool> {
 }
 
 /// Recognizes reflection on any port: many new sources send to one address from one UDP port.
-/// As many new GRE senders are too many for tunnels.
 fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
     // Peers and VPN clients share a source port too, but they send to a port of their protocol.
     let find_key = |row: &FloodRow<F>| {
         let is_peer = row.source_port == row.port
             || [row.source_port, row.port].into_iter().any(is_peer_port)
             || [row.source_port, row.port].into_iter().all(is_stream_port);
-        ((row.vector == Vector::Udp && !is_peer) || row.vector == Vector::Gre)
-            .then_some((row.destination, row.source_port))
+        (row.vector == Vector::Udp && !is_peer).then_some((row.destination, row.source_port))
     };
     // The number of sources, and the last of them.
     let mut counts = HashMap::<_, (u32, Option<u64>)>::default();
@@ -315,9 +391,7 @@ fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
             true => MIN_STREAM_PORT_REFLECTOR_COUNT,
             false => MIN_REFLECTOR_COUNT,
         };
-        if row.vector == Vector::Gre {
-            row.purpose = if count >= min_count { Purpose::Unserved } else { row.purpose };
-        } else if count >= min_count {
+        if count >= min_count {
             (row.vector, row.purpose) = (Vector::UdpReflection, Purpose::Answer);
         } else if row.source_port < FIRST_EPHEMERAL_PORT {
             row.vector = Vector::UdpReflection;

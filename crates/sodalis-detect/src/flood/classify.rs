@@ -133,8 +133,9 @@ fn classify_udp((source_port, port): (u16, u16), packet_bytes: u16) -> (Vector, 
         None if is_reflector_port(source_port) && port != source_port => {
             (Vector::UdpReflection, Purpose::Answer)
         }
-        // VXLAN and Geneve vary their source port by design.
-        _ if matches!(port, 4789 | 6081) => (Vector::Udp, Purpose::Connection),
+        // GRE and MPLS in UDP, VXLAN and Geneve vary their source port by design.
+        _ if matches!(port, 4754 | 4789 | 6081 | 6635 | 8472) => (Vector::Udp, Purpose::Connection),
+        _ if is_one_way_feed(port, packet_bytes) => (Vector::Udp, Purpose::Session),
         // Game servers are a common target, so only the traffic from them is excused.
         _ if STEAM_PORTS.contains(&port)
             && !is_peer_port(source_port)
@@ -145,10 +146,8 @@ fn classify_udp((source_port, port): (u16, u16), packet_bytes: u16) -> (Vector, 
         _ if [source_port, port].into_iter().any(|it| is_stream_port(it) || is_peer_port(it)) => {
             (Vector::Udp, Purpose::Session)
         }
-        // DNS, NTP, SNMP, QUIC and syslog are the privileged services that receive much UDP.
-        _ if port < FIRST_UNPRIVILEGED_PORT
-            && !matches!(port, 53 | 123 | 162 | 443 | 514 | 853) =>
-        {
+        // DNS, NTP, SNMP and QUIC are the privileged services that receive much UDP.
+        _ if port < FIRST_UNPRIVILEGED_PORT && !matches!(port, 53 | 123 | 162 | 443 | 853) => {
             (Vector::Udp, Purpose::Unserved)
         }
         _ => (Vector::Udp, Purpose::Datagram),
@@ -191,6 +190,15 @@ pub fn is_stream_port(port: u16) -> bool {
     matches!(port, 500 | 1194 | 1701 | 2152 | 3478..=3481 | 4500 | 8801..=8810)
         || matches!(port, 19_302..=19_309 | 51_820)
         || STEAM_PORTS.contains(&port)
+}
+
+/// Returns whether UDP to `port` is syslog, a flow export, RTP, iperf or Aspera, or has the length of a
+/// video feed: seven MPEG transport packets, by themselves or in RTP or SRT, over either IP version.
+#[inline]
+fn is_one_way_feed(port: u16, packet_bytes: u16) -> bool {
+    matches!(port, 514 | 2055 | 4739 | 5001 | 5004 | 5201 | 6343 | 33_001)
+        || (port >= FIRST_UNPRIVILEGED_PORT
+            && matches!(packet_bytes, 1344 | 1356 | 1360 | 1364 | 1376 | 1380))
 }
 
 /// Returns whether many legitimate peers or game clients all send from UDP `port`.

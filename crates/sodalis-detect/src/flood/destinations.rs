@@ -28,6 +28,8 @@ const ARRIVAL_RISE_WEIGHT: f32 = 1.0 / 4.0;
 pub const MAX_ATTRIBUTED_RISE: f32 = 1.0 / 64.0;
 /// The same while a flood has none.
 pub const MAX_UNATTRIBUTED_RISE: f32 = 1.0 / 4.0;
+/// Without a flood, a large baseline may instead rise by this part of itself.
+const MAX_RELATIVE_RISE: f32 = 1.0 / 16.0;
 /// The most SYNs or pings to a prefix, in thresholds, that a warm-up takes to be ordinary.
 const MAX_INITIAL_CONTROL_TRAFFIC: f32 = 5.0;
 /// A baseline below this part of the threshold is not worth keeping.
@@ -352,10 +354,11 @@ impl Destinations {
         }
     }
 
-    /// Removes the warm-up's traffic from the baseline of `key`, because it is a flood.
-    pub fn reject_warm_up(&mut self, key: TrafficKey) {
+    /// Limits what the warm-up adds to the baseline of `key` to the traffic beside its `flood`.
+    pub fn reject_warm_up(&mut self, key: TrafficKey, flood: &Buckets) {
         if let Some(Traffic { baseline, warm_up: Some(warm_up), .. }) = self.traffic.get_mut(&key) {
-            *baseline = *baseline - warm_up.added.take().unwrap_or_default();
+            let earlier = *baseline - warm_up.added.take().unwrap_or_default();
+            *baseline = earlier.combine_with(warm_up.buckets.find_peak_without(flood), f32::max);
         }
     }
 
@@ -383,7 +386,13 @@ impl Destinations {
             }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
-            let max_rise = threshold * traffic.rise_limit.map_or(f32::INFINITY, |limit| limit.0);
+            let max_rise = match (traffic.rise_limit, key.get_destination()) {
+                (Some((max_rise, _)), _) => threshold * max_rise,
+                // Without a limit, the baseline would follow a slowly growing flood.
+                (None, Destination::Prefix(_)) => (threshold * MAX_UNATTRIBUTED_RISE)
+                    .combine_with(traffic.baseline * MAX_RELATIVE_RISE, f32::max),
+                _ => threshold * f32::INFINITY,
+            };
             for bucket in traffic.buckets.open_epoch(bucket_count) {
                 let min_change = traffic.baseline * if can_fall { -MAX_FALL } else { 0.0 };
                 let change = (bucket - traffic.baseline)

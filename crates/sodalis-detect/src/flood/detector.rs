@@ -17,7 +17,7 @@ use crate::settings::Rules;
 pub struct FloodDetector {
     pub ipv4: FloodTracker<Ipv4>,
     pub ipv6: FloodTracker<Ipv6>,
-    feeds: Feeds,
+    pub feeds: Feeds,
     /// Of the open epoch.
     coverage: Coverage,
 }

@@ -146,6 +146,11 @@ impl Feeds {
         feed.age.saturating_add(1).saturating_sub(feed.warm_age)
     }
 
+    /// Returns whether the warm-up of any feed covers the open epoch.
+    pub fn has_warm_up(&self, rules: &Rules) -> bool {
+        self.feeds.values().any(|feed| feed.age < feed.warm_age + rules.added_warm_up_epochs)
+    }
+
     /// Returns whether records may have been lost: `epoch` is partial, or the member has had no record
     /// for longer than any exporter waits between two exports.
     pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) -> bool {

@@ -6,7 +6,7 @@
 //!
 //! 1. [`senders`] finds the hosts that spoofing cannot explain ([`noise`]), and compares each with its
 //!    [`usual_rates`].
-//! 2. [`shapes`] judges the traffic of each sender to each target.
+//! 2. [`verdicts`] judges the traffic of each sender to each target, by its [`profile`] and the [`shapes`].
 //! 3. [`attribution`] decides which groups of suspects are a flood.
 //! 4. [`votes`] and [`alerts`] report them, and repeat that for the flood window.
 
@@ -21,12 +21,14 @@ pub mod feeds;
 mod noise;
 mod partition;
 mod plain;
+mod profile;
 pub mod row;
 mod senders;
 mod shapes;
 mod table;
 mod tracker;
 mod usual_rates;
+mod verdicts;
 mod votes;
 
 pub use detector::{FloodDetector, SavedFloods};

@@ -51,7 +51,7 @@ pub struct Partition<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> Partition<F> {
-    /// Learns the usual rates of the closed epoch's senders. A reported sender loses its usual rate.
+    /// Learns the usual rates of the closed epoch's senders.
     pub fn learn_rates(&mut self, context: LearningContext) {
         let host_level =
             if F::FAMILY == Family::Ipv4 { Level::V4Slash32 } else { Level::V6Slash64 };
@@ -71,11 +71,7 @@ impl<F: AddressFamily> Partition<F> {
             {
                 return;
             }
-            if self.held_votes.contains_prefix(prefix) {
-                rates.forget_prefix(prefix.index);
-            } else {
-                rates.learn_rows(prefix.index, rows, context);
-            }
+            rates.learn_rows(prefix.index, rows, self.held_votes.contains_prefix(prefix), context);
         };
         for rows in split_by_prefix(self.table.sort_rows(), 2 * F::LEVEL_BITS) {
             for rows in split_by_prefix(rows, 0) {

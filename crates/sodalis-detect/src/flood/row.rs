@@ -16,6 +16,7 @@ const ASSUMED_DURATION_MILLIS: u32 = 60_000;
 const IS_INITIAL: u8 = 1;
 const IS_UNUSED: u8 = 2;
 const IS_FOLDED: u8 = 4;
+const HAS_MIXED_LENGTHS: u8 = 8;
 
 /// One record, or several of one host that were folded together.
 #[derive(Clone, Copy)]
@@ -33,7 +34,7 @@ pub struct FloodRow<F: AddressFamily> {
     ticks: [u16; 2],
     /// The epochs since its arrival.
     pub age: u8,
-    /// [`IS_INITIAL`], [`IS_UNUSED`] and [`IS_FOLDED`].
+    /// [`IS_INITIAL`], [`IS_UNUSED`], [`IS_FOLDED`] and [`HAS_MIXED_LENGTHS`].
     flags: u8,
     /// The vector to whose totals it was added.
     counted_vector: Option<Vector>,
@@ -99,7 +100,8 @@ impl<F: AddressFamily> FloodRow<F> {
             ticks: [newest as u16, oldest as u16],
             age: 0,
             flags: (u8::from(is_initial) * IS_INITIAL)
-                | (u8::from(observation.has_unused_destination()) * IS_UNUSED),
+                | (u8::from(observation.has_unused_destination()) * IS_UNUSED)
+                | (u8::from(observation.has_mixed_lengths()) * HAS_MIXED_LENGTHS),
             counted_vector: (purpose != Purpose::Lookup).then_some(vector),
             vector,
             purpose,
@@ -127,6 +129,11 @@ impl<F: AddressFamily> FloodRow<F> {
 
     pub fn has_unused_destination(&self) -> bool {
         self.flags & IS_UNUSED != 0
+    }
+
+    /// Returns the length of its packets, unless they are known to differ.
+    pub fn get_exact_length(&self) -> Option<u16> {
+        (self.flags & HAS_MIXED_LENGTHS == 0).then_some(self.packet_bytes)
     }
 
     pub fn get_span(&self) -> Span {
@@ -198,7 +205,8 @@ impl<F: AddressFamily> FloodRow<F> {
     /// Adds `other`, which arrived in the same epoch.
     pub fn fold_row(&mut self, other: &Self) {
         let volume = self.get_volume() + other.get_volume();
-        self.flags |= IS_FOLDED;
+        let is_mixed = self.get_exact_length() != other.get_exact_length();
+        self.flags |= IS_FOLDED | (u8::from(is_mixed) * HAS_MIXED_LENGTHS);
         self.samples += other.samples;
         self.estimated_packets = volume.packets;
         self.packet_bytes = (volume.bytes / volume.packets).round() as u16;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use sodalis_sketch::Vector;
 
-use super::buckets::Buckets;
+use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
 use super::destinations::TrafficKey;
 use super::noise::{RaisedFloors, visit_sources};
@@ -14,10 +14,12 @@ use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
 use super::usual_rates::History;
 use crate::address::AddressFamily;
 
-/// A sender's connections carry data if one in this many of its samples shows that.
-const MAX_SAMPLES_PER_DATA_SAMPLE: f32 = 32.0;
+/// A sender's connections carry data if one in this many of its packets shows that.
+const MAX_PACKETS_PER_DATA_PACKET: f32 = 32.0;
 /// The most later fragments for each first one. The longest datagram has 44.
 const MAX_FRAGMENTS_PER_DATAGRAM: f32 = 128.0;
+/// Bounds the work of [`has_connection_during_syns`].
+const MAX_COMPARED_SEGMENT_COUNT: usize = 16;
 
 /// A host that spoofing cannot explain, or the other hosts of a source if they stand out together.
 pub struct Sender {
@@ -27,13 +29,14 @@ pub struct Sender {
     /// Its rate divided by its usual rate, which is infinite for an unknown sender and 0 for an
     /// allowlisted one.
     pub growth: f32,
-    /// See [`History::is_established`].
-    pub is_established: bool,
+    pub history: History,
     /// Whether its latest traffic belongs to a warm-up, so that its usual rate may lack that.
     pub is_initial: bool,
     pub carries_data: bool,
-    /// Whether it sends TCP packets of several kinds, as connections do.
-    pub has_mixed_flags: bool,
+    /// Its TCP samples of other kinds than the most frequent one. Connections have several kinds.
+    pub mixed_samples: f32,
+    /// Whether the destination of its SYNs has had a connection with it well within their time.
+    pub connects_during_syns: bool,
 }
 
 /// The senders of one partition, in ascending order of source.
@@ -102,6 +105,12 @@ impl<F: AddressFamily> Senders<F> {
         senders
     }
 
+    /// Replaces `rows` by those at `indices` that are not attributed yet.
+    pub fn copy_open_rows(&self, indices: Range<usize>, rows: &mut Vec<FloodRow<F>>) {
+        rows.clear();
+        rows.extend(indices.filter(|&it| !self.is_attributed[it]).map(|it| self.rows[it]));
+    }
+
     fn add_sender(
         &mut self,
         rows: &[FloodRow<F>],
@@ -120,26 +129,42 @@ impl<F: AddressFamily> Senders<F> {
             rows: start..start + rows.len(),
             is_host,
             growth: compute_mean_packets(&*rows) / history.packets,
-            is_established: history.is_established,
+            history,
             is_initial,
-            // Its clients keep retrying while their server is down.
-            carries_data: mix.carries_data || (history.is_established && history.has_carried_data),
-            has_mixed_flags: mix.has_mixed_flags,
+            carries_data: mix.carries_data,
+            mixed_samples: mix.mixed_samples,
+            connects_during_syns: mix.mixed_samples > 0.0 && has_connection_during_syns(rows),
         });
     }
+}
+
+fn has_connection_during_syns<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
+    let syns = Vec::from_iter(rows.iter().filter(|row| row.vector == Vector::Syn));
+    let is_between_syns = |row: &FloodRow<F>| {
+        let Span { newest, oldest } = row.get_span();
+        let spans =
+            syns.iter().filter(|it| it.get_flow().0 == row.get_flow().0).map(|it| it.get_span());
+        let earlier_count =
+            spans.clone().filter(|it| it.oldest > oldest + TICKS_PER_EPOCH / 4).count();
+        let later_count = spans.filter(|it| it.oldest + TICKS_PER_EPOCH / 4 < newest).count();
+        16 * earlier_count.min(later_count) > syns.len()
+    };
+    let segments =
+        rows.iter().filter(|it| matches!(it.purpose, Purpose::Segment | Purpose::Connection));
+    segments.take(MAX_COMPARED_SEGMENT_COUNT).any(is_between_syns)
 }
 
 /// What the kinds of a sender's TCP packets show. See the fields of [`Sender`].
 pub struct PacketMix {
     pub carries_data: bool,
-    has_mixed_flags: bool,
+    mixed_samples: f32,
 }
 
 impl PacketMix {
     pub fn from_rows<'a, F: AddressFamily>(
         rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
     ) -> Self {
-        let [mut connections, mut syns, mut acks, mut payloads, mut others] = [0.0; 5];
+        let [mut connections, mut syns, mut acks, mut payloads, mut others] = [0_f32; 5];
         for row in rows.clone() {
             *match (row.purpose, row.vector) {
                 (Purpose::Connection, _) => &mut connections,
@@ -150,14 +175,18 @@ impl PacketMix {
                 }
                 (Purpose::Segment, _) => &mut acks,
                 _ => continue,
-            } += row.samples;
+            } += row.estimated_packets;
         }
         // A flood of one kind of segment is no data. A connection has handshakes or ACKs as well.
         let data = connections + (payloads + others).min(syns + acks) + payloads.min(others);
-        let kind_count = [syns, acks, payloads, others].iter().filter(|&&it| it > 0.0).count();
+        let most_frequent = f32::max(syns.max(acks), payloads.max(others));
+        let (samples, packets) = rows
+            .fold((0.0, 0.0), |sums, row| (sums.0 + row.samples, sums.1 + row.estimated_packets));
+        // About half the packets of a whole connection are ACKs.
+        let mixed = connections / 2.0 + (syns + acks + payloads + others - most_frequent);
         Self {
-            carries_data: data * MAX_SAMPLES_PER_DATA_SAMPLE >= rows.map(|row| row.samples).sum(),
-            has_mixed_flags: connections > 0.0 || kind_count > 1,
+            carries_data: data * MAX_PACKETS_PER_DATA_PACKET >= packets,
+            mixed_samples: mixed / packets * samples,
         }
     }
 }
@@ -174,7 +203,7 @@ fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
         !is_fragment(it) && (it.packet_bytes > MAX_EMPTY_SEGMENT_BYTES || it.vector == Vector::Syn)
     });
     let first_samples: f32 = firsts.clone().map(|row| row.samples).sum();
-    let heaviest = firsts.max_by(|a, b| a.get_volume().bytes.total_cmp(&b.get_volume().bytes));
+    let heaviest = firsts.max_by_key(|row| (row.samples * f32::from(row.packet_bytes)) as u64);
     if let Some(&first) = heaviest
         && first_samples * MAX_FRAGMENTS_PER_DATAGRAM >= fragment_samples
     {

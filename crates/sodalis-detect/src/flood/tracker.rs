@@ -290,12 +290,12 @@ impl<F: AddressFamily> FloodTracker<F> {
                 self.destinations.limit_rise(key, MAX_UNATTRIBUTED_RISE, rules);
             }
         }
-        for (key, vector) in attributed {
+        for (key, (vector, traffic)) in attributed {
             if vector.is_reflection() {
                 self.spoofed.remove_key(key);
             }
             if surges.by_key[&key].initial_packets.is_some() {
-                self.destinations.reject_warm_up(key);
+                self.destinations.reject_warm_up(key, &traffic);
             }
             self.record_flood(key, vector, MAX_ATTRIBUTED_RISE, surges, rules);
         }

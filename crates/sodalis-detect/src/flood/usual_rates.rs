@@ -8,7 +8,7 @@ use super::buckets::Span;
 use super::destinations::Surges;
 use super::row::{FloodRow, compute_mean_packets};
 use super::senders::PacketMix;
-use super::shapes::MIN_GROWTH;
+use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
 
@@ -18,6 +18,8 @@ const MEMORY_TIME_CONSTANTS: f32 = 576.0;
 /// The time constants for which a new sender learns nothing from a surge. The senders of a daily
 /// rise were there before it, and those of a growing flood come with it.
 const PROBATION_TIME_CONSTANTS: u32 = 2;
+/// A sender with this many times as much traffic outside surges merely has their target among its clients.
+const MIN_ORDINARY_FACTOR: f32 = 7.0;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct UsualRate {
@@ -83,16 +85,33 @@ impl UsualRates {
     }
 
     /// Raises the rate of the prefix at `index` towards that of its `rows` of the closed epoch, or to
-    /// that rate at once if they belong to a warm-up.
+    /// that rate at once if they belong to a warm-up. A flooder that `has_vote` loses its usual rate.
     pub fn learn_rows<'a, F: AddressFamily>(
         &mut self,
         index: u64,
         rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
+        has_vote: bool,
         LearningContext { epoch, surges, rules, max_count }: LearningContext,
     ) {
         let Some(span) = rows.clone().map(FloodRow::get_span).reduce(Span::extend_to) else {
             return;
         };
+        let [mut ordinary_packets, mut surging_packets] = [0.0; 2];
+        for row in rows.clone() {
+            let key = row.get_key();
+            if surges.covers_row(row)
+                && [key, key.to_region::<F>()].iter().any(|it| surges.by_key.contains_key(it))
+            {
+                surging_packets += row.estimated_packets;
+            } else if !row.has_unused_destination() {
+                ordinary_packets += row.estimated_packets;
+            }
+        }
+        let is_surging = surging_packets * MIN_ORDINARY_FACTOR > ordinary_packets;
+        if has_vote && (is_surging || surging_packets == 0.0) {
+            self.0.remove(&index);
+            return;
+        }
         if self.0.len() >= max_count && !self.0.contains_key(&index) {
             super::evict_lighter_half(&mut self.0, |rate| rate.get_packets(epoch, rules));
         }
@@ -106,18 +125,12 @@ impl UsualRates {
         };
         let rate = self.0.entry(index).or_insert(new_rate);
         let probation_epochs = PROBATION_TIME_CONSTANTS.saturating_mul(rules.baseline_epochs);
-        let is_surging = |row: &FloodRow<F>| {
-            let key = row.get_key();
-            [key, key.to_region::<F>()].iter().any(|key| surges.by_key.contains_key(key))
-        };
         let is_initial = rows.clone().any(FloodRow::is_initial);
         rate.is_provisional &= is_initial;
         let weight = if is_initial {
             rate.first_epoch = now.wrapping_sub(probation_epochs);
             1.0
-        } else if now.wrapping_sub(rate.first_epoch) < probation_epochs
-            && rows.clone().any(is_surging)
-        {
+        } else if now.wrapping_sub(rate.first_epoch) < probation_epochs && is_surging {
             0.0
         } else {
             (span.count_epochs() / rules.baseline_epochs as f32).min(1.0)
@@ -136,9 +149,5 @@ impl UsualRates {
                 .filter(|(_, it)| it.packets * MIN_GROWTH > rules.flood_min_source_packets)
                 .collect(),
         )
-    }
-
-    pub fn forget_prefix(&mut self, index: u64) {
-        self.0.remove(&index);
     }
 }

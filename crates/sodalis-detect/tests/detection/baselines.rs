@@ -50,8 +50,7 @@ fn busy_destination_is_not_flooded_but_its_attacker_is_found_in_any_epoch() {
         for _ in 1..WINDOW_EPOCHS {
             assert_eq!(run_epoch(&mut member, 300_000, &[]), expect_attacker());
         }
-        // A warm-up with a flood teaches the baseline nothing.
-        assert_eq!(run_epoch(&mut member, 300_000, &[]), (vec![], quiet_epoch_count < 2));
+        assert_eq!(run_epoch(&mut member, 300_000, &[]), (vec![], false));
     }
 }
 

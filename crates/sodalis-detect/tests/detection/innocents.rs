@@ -134,10 +134,6 @@ fn attack_classes_are_released_and_innocent_classes_are_not() {
             let is_right =
                 match class.intent == Intent::Innocent || class.name.contains("after another") {
                     true => missed.len() == visible_count,
-                    // A single flow below 3,000 packets a second cannot be told from a tunnel or an upload.
-                    false if ["GRE flood", "UDP flood on one port"].contains(&class.name) => {
-                        missed.len() <= visible_count * 3 / 4
-                    }
                     false => missed.len() <= visible_count / 10,
                 };
             assert!(

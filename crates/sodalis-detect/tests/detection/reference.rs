@@ -202,7 +202,7 @@ fn votes_equal_the_reference_however_records_are_split() {
 
 #[test]
 fn votes_equal_the_reference_after_rows_are_merged_and_folded() {
-    check_seed(1, 400_000, 80);
+    check_seed(1, 400_000, 48);
 }
 
 #[test]

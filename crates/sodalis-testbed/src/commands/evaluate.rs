@@ -116,7 +116,7 @@ fn write_epoch(output: &mut impl Write, epoch: Epoch, report: &EpochReport) -> i
 }
 
 impl Summary {
-    fn add_epoch(&mut self, epoch: Epoch, EpochReport { report, evidence }: &EpochReport) {
+    fn add_epoch(&mut self, epoch: Epoch, EpochReport { report, evidence, .. }: &EpochReport) {
         self.probe_count += evidence.probe_count;
         self.noisy_epoch_count += u64::from(!evidence.noise_floors.is_empty());
         for (prefix, attributes) in collect_votes(report, Level::is_source) {

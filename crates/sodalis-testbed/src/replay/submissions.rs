@@ -41,7 +41,7 @@ impl Replay {
             let indexed_members = members.par_iter_mut().zip(&self.submitters).enumerate();
             let submissions =
                 indexed_members.map(|(index, ((detector, warning_kinds), member))| {
-                    let Some(EpochReport { report, evidence }) =
+                    let Some(EpochReport { report, evidence, .. }) =
                         recording.detect_epoch(index, epoch, detector)?
                     else {
                         return Ok(None);
