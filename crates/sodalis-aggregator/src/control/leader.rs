@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::progress::{compute_stall_timeout, detect_delays, detect_stalls};
+use super::proposals::collect_signatures;
 use super::restart::{LedgerRefill, plan_fence_end};
 use super::statements::{RosterConflict, send_statement_sets};
 use crate::context::NodeContext;
@@ -49,6 +50,7 @@ pub async fn lead_group(
             () = hand_over_if_unusable(&context) => {}
             () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
             () = adopt_stored_entries(&context) => {}
+            () = collect_signatures(&context) => {}
             () = refill.refill_after_restarts(&context, &collected_fence) => {}
             () = propose_records(&context, &store, &statement_set, &refill, &conflicts, &last_timeline) => {}
         }
@@ -128,8 +130,7 @@ async fn propose_records(
         store.send_if_modified(|store| {
             let planner = Planner { store, ..planner };
             match signer.sign_state(&planner, &(&keyring, &*consortium)) {
-                Ok(mut current) => {
-                    current.add_inherited_epochs(&planner, &keyring);
+                Ok(current) => {
                     if current != *statement_set.borrow() {
                         store.insert_own_statement_set(context.group, &current);
                         statement_set.send_replace(current);
@@ -187,16 +188,12 @@ async fn propose_records(
                 tracing::debug!(epoch = %timeline.epoch, stages = ?timeline.stage_millis, "final");
                 last_timeline.send_replace(Some(timeline));
             }
-            if context.is_restored() {
-                records.extend(planner.plan_rosters());
-            } else {
-                let plan = planner.create_plan();
-                (queue, view_timers) = (planner.update_queue(), plan.view_timers);
-                body_fetches.update_tasks(context, &plan.missing_bodies);
-                log_view_changes(&plan.records);
-                publish_adopted_entries(context, &plan.records);
-                records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
-            }
+            let plan = planner.create_plan();
+            (queue, view_timers) = (planner.update_queue(), plan.view_timers);
+            body_fetches.update_tasks(context, &plan.missing_bodies);
+            log_view_changes(&plan.records);
+            publish_adopted_entries(context, &plan.records);
+            records.extend(plan.records.into_iter().map(|it| state.abbreviate_record(it)));
         } else {
             store_changes.mark_unchanged();
         }

@@ -9,7 +9,9 @@ use super::Roster;
 use super::version2::LegacyRecord;
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
+use crate::config::Proposal;
 use crate::ledger::{AbortReason, Entry, Manifest, Vote};
+use crate::recovery::RecoveryRecord;
 use crate::restart::FenceRecord;
 use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
 
@@ -95,6 +97,8 @@ pub enum Record {
     Legacy(LegacyRecord),
     Fence(FenceRecord),
     SetMaintenance(bool),
+    Recovery(RecoveryRecord),
+    AddProposal(Arc<Proposal>),
 }
 
 impl Record {
