@@ -65,6 +65,8 @@ struct State {
     last_outage_epoch: Option<Epoch>,
     /// The last epoch that was counted while the link carried less than its configured rate.
     last_slow_epoch: Option<Epoch>,
+    /// The last epoch whose counts exceeded the link while it was open.
+    last_backlog_epoch: Option<Epoch>,
     /// From the last heartbeat's response.
     gateway_open_epoch: Epoch,
 }
@@ -137,6 +139,13 @@ impl State {
         let epochs = first_epoch..=Epoch(u64::MAX);
         let next_epoch = self.queue.find_first_epoch(first_epoch);
         let divisor = next_epoch.map_or(1, |epoch| self.compute_subsampling_divisor(epoch, sender));
+        // Probes are subsampled only for a lasting backlog. A burst at the close delays it instead.
+        let open_epoch = self.progress.watermark;
+        if sender.is_link_full()
+            && self.queue.count_bytes(open_epoch) > sender.estimate_capacity(MAX_DRAIN_DURATION)
+        {
+            self.last_backlog_epoch = Some(open_epoch);
+        }
         if divisor <= 1 {
             return self.queue.take_batches(epochs, max_byte_count);
         }
@@ -146,7 +155,8 @@ impl State {
             && let Some((epoch, mut counts)) = self.queue.pop_batch(&epochs)
         {
             input_bytes += get_batch_size(&counts);
-            if counts.subsample_floods(divisor, &mut rand::rng()) {
+            let includes_probes = Some(epoch) <= self.last_backlog_epoch;
+            if counts.subsample_floods(divisor, includes_probes, &mut rand::rng()) {
                 self.progress.record_loss(epoch, self.get_backlog_cause(epoch));
             }
             output_bytes += get_batch_size(&counts);
@@ -237,6 +247,7 @@ impl Uplink {
             heartbeat_time: Instant::now(),
             last_outage_epoch: None,
             last_slow_epoch: None,
+            last_backlog_epoch: None,
             gateway_open_epoch: Epoch(0),
         });
         let (instance, gateway_versions) = (host.generate_public_random(), Default::default());

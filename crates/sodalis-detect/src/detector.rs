@@ -209,19 +209,10 @@ impl Detector {
         // Each window's contents show through its own limit already, so this shows a prober nothing new.
         self.ipv6.other_window_bytes = self.ipv4.count_window_bytes();
         let has_warm_up = self.floods.feeds.has_warm_up(&self.rules);
-        let dropped_entry_count = self.floods.close_epoch(epoch, &self.rules, &mut output)
-            + self.ipv4.close_epoch(
-                epoch,
-                self.floods.ipv4.spoofed.clone(),
-                &self.rules,
-                &mut output,
-            )
-            + self.ipv6.close_epoch(
-                epoch,
-                self.floods.ipv6.spoofed.clone(),
-                &self.rules,
-                &mut output,
-            );
+        let Self { rules, floods, ipv4, ipv6, .. } = self;
+        let dropped_entry_count = floods.close_epoch(epoch, rules, &mut output)
+            + ipv4.close_epoch(epoch, floods.ipv4.spoofed.clone(), rules, &mut output)
+            + ipv6.close_epoch(epoch, floods.ipv6.spoofed.clone(), rules, &mut output);
         output.add_probe_activity();
         let Output { mut report, mut evidence, .. } = output;
         self.lasting_votes.extend_report(&mut report, epoch, &self.ipv4.noise_key, &self.rules);

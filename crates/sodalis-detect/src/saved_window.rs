@@ -148,50 +148,33 @@ impl<'de> Visitor<'de> for AnyVersion {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<SavedWindow, A::Error> {
         let fields = &mut fields;
-        let epoch_seconds = read_field(fields)?;
-        if epoch_seconds != VERSION_MARKER {
-            let [ipv4, ipv6]: [SavedFamilyV1; 2] = [read_field(fields)?, read_field(fields)?];
-            return Ok(SavedWindow {
-                epoch_seconds,
-                ipv4: ipv4.into(),
-                ipv6: ipv6.into(),
-                floods: None,
-            });
-        }
-        match read_field(fields)? {
+        let (version, epoch_seconds) = match read_field(fields)? {
+            VERSION_MARKER => (read_field(fields)?, read_field(fields)?),
+            epoch_seconds => (1, epoch_seconds),
+        };
+        let (ipv4, ipv6, floods) = match version {
+            1 => {
+                let (ipv4, ipv6): (SavedFamilyV1, SavedFamilyV1) = read_field(fields)?;
+                (ipv4.into(), ipv6.into(), None)
+            }
             2 => {
-                let epoch_seconds = read_field(fields)?;
-                let ipv4: SavedFamilyV2<Ipv4> = read_field(fields)?;
-                let ipv6: SavedFamilyV2<Ipv6> = read_field(fields)?;
-                Ok(SavedWindow {
-                    epoch_seconds,
-                    ipv4: ipv4.into(),
-                    ipv6: ipv6.into(),
-                    floods: None,
-                })
+                let (ipv4, ipv6): (SavedFamilyV2<Ipv4>, SavedFamilyV2<Ipv6>) = read_field(fields)?;
+                (ipv4.into(), ipv6.into(), None)
             }
             3 => {
-                let epoch_seconds = read_field(fields)?;
-                let ipv4: SavedFamily<Ipv4, FloodsV3> = read_field(fields)?;
-                let ipv6: SavedFamily<Ipv6, FloodsV3> = read_field(fields)?;
-                let _: FeedsV3 = read_field(fields)?;
-                Ok(SavedWindow {
-                    epoch_seconds,
-                    ipv4: ipv4.into(),
-                    ipv6: ipv6.into(),
-                    floods: None,
-                })
+                let (ipv4, ipv6, _): (
+                    SavedFamily<Ipv4, FloodsV3>,
+                    SavedFamily<Ipv6, FloodsV3>,
+                    FeedsV3,
+                ) = read_field(fields)?;
+                (ipv4.into(), ipv6.into(), None)
             }
-            VERSION => Ok(SavedWindow {
-                epoch_seconds: read_field(fields)?,
-                ipv4: read_field(fields)?,
-                ipv6: read_field(fields)?,
-                floods: read_field(fields)?,
-            }),
-            version => Err(A::Error::custom(format_args!(
+            VERSION => read_field(fields)?,
+            _ => Err(A::Error::custom(format_args!(
                 "the saved window has version {version}, expected at most {VERSION}"
-            ))),
-        }
+            )))?,
+        };
+        Ok(SavedWindow { epoch_seconds, ipv4, ipv6, floods })
     }
 }
 

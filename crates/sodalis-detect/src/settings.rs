@@ -9,7 +9,6 @@ use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::flood::buckets::{TICKS_PER_EPOCH, Volume};
 use crate::flood::destinations::Destination;
 use crate::flood::feeds::MIN_WARM_UP_EPOCHS;
-use crate::scan::row::Row;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 /// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.
@@ -188,43 +187,35 @@ pub(crate) struct Rules {
 impl Rules {
     /// Takes the higher of the consortium's and the member's value of each threshold.
     pub fn new(consortium: &DetectionSettings, policy: &MemberPolicy, epoch_seconds: u32) -> Self {
-        fn raise_to_minimum<T: Ord + Default>(minimum: T, value: Option<T>) -> T {
-            minimum.max(value.unwrap_or_default())
-        }
         let min_rate = consortium.flood_min_packets_per_second;
         let allowlist = consortium.allowlist.iter().chain(&policy.allowlist);
         let mut overrides = policy.overrides.clone();
         for entry in &mut overrides {
             entry.flood_min_packets_per_second = entry.flood_min_packets_per_second.max(min_rate);
         }
-        let flood_min_sampled_packets = raise_to_minimum(
-            consortium.flood_min_sampled_packets,
-            policy.flood_min_sampled_packets,
-        );
+        let count_epochs = |seconds: u32| seconds.div_ceil(epoch_seconds);
+        let min_samples = consortium.flood_min_sampled_packets;
         Self {
             epoch_seconds,
-            window_epochs: consortium.scan_window_seconds.div_ceil(epoch_seconds),
-            scan_min_probes: raise_to_minimum(consortium.scan_min_probes, policy.scan_min_probes),
-            flood_min_sampled_packets,
+            window_epochs: count_epochs(consortium.scan_window_seconds),
+            scan_min_probes: consortium.scan_min_probes.max(policy.scan_min_probes.unwrap_or(0)),
+            flood_min_sampled_packets: min_samples
+                .max(policy.flood_min_sampled_packets.unwrap_or(0)),
             scan_min_destinations: consortium.scan_min_destinations,
             scan_min_service_addresses: (consortium.get_min_service_addresses())
                 .filter(|_| policy.scan_min_probes.is_none())
                 .unwrap_or(u32::MAX),
             scan_used_space: consortium.scan_used_space,
-            baseline_epochs: consortium.flood_baseline_seconds.div_ceil(epoch_seconds),
+            baseline_epochs: count_epochs(consortium.flood_baseline_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64
                 * f64::from(epoch_seconds),
             flood_min_source_packets: consortium.flood_min_source_packets_per_second as f32
                 * epoch_seconds as f32,
-            flood_window_epochs: consortium
-                .flood_window_seconds
-                .div_ceil(epoch_seconds)
-                .min(u8::MAX.into()),
-            added_warm_up_epochs: MIN_WARM_UP_SECONDS
-                .div_ceil(epoch_seconds)
+            flood_window_epochs: count_epochs(consortium.flood_window_seconds).min(u8::MAX.into()),
+            added_warm_up_epochs: count_epochs(MIN_WARM_UP_SECONDS)
                 .saturating_sub(MIN_WARM_UP_EPOCHS),
             ticks_per_milli: TICKS_PER_EPOCH as f32 / (1000.0 * epoch_seconds as f32),
-            bucket_count: MAX_PACKET_AGE_SECONDS.div_ceil(epoch_seconds).max(2),
+            bucket_count: count_epochs(MAX_PACKET_AGE_SECONDS).max(2),
             lowest_flood_threshold: Volume {
                 packets: min_rate as f32,
                 bytes: match consortium.flood_min_bits_per_second {
@@ -232,14 +223,12 @@ impl Rules {
                     bits => bits as f32 / 8.0,
                 },
             } * epoch_seconds as f32,
-            vote_lifetime_epochs: consortium.vote_lifetime_seconds.div_ceil(epoch_seconds),
+            vote_lifetime_epochs: count_epochs(consortium.vote_lifetime_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
             allowlist: allowlist.copied().map(canonicalize_prefix).collect(),
             memory_limit_bytes: (policy.memory_limit_mib as usize) << 20,
-            flood_min_packets_per_second: raise_to_minimum(
-                min_rate,
-                policy.flood_min_packets_per_second,
-            ),
+            flood_min_packets_per_second: min_rate
+                .max(policy.flood_min_packets_per_second.unwrap_or(0)),
             overrides,
         }
     }
@@ -284,8 +273,9 @@ impl Rules {
         Volume { packets, bytes: lowest.bytes * (packets / lowest.packets) }
     }
 
-    pub fn get_max_row_count<F: AddressFamily>(&self) -> usize {
-        self.get_budget_bytes(Structure::Rows) / size_of::<Row<F>>()
+    /// Returns how many values of `T` fit into the budget of `structure`.
+    pub fn count_fitting<T>(&self, structure: Structure) -> usize {
+        self.get_budget_bytes(structure) / size_of::<T>()
     }
 
     /// Returns the part of the memory limit for one of the structures of one address family.

@@ -97,21 +97,30 @@ async fn fault_of_a_link_names_the_member_whenever_it_removes_votes() {
 
 #[tokio::test(start_paused = true)]
 async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial() {
-    for (rate, delay_millis) in [(41, 0), (41, 250), (60, 100), (100, 20)] {
+    let links = [(41, 0), (41, 250), (60, 100), (100, 20)];
+    for ((rate, delay_millis), is_unused) in
+        links.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let gateway = TestGateway::start_gateway();
         *gateway.link.bottleneck.lock() = Some((rate, Instant::now()));
         *gateway.link.delay.lock() = Duration::from_millis(delay_millis);
         let (uplink, _task) = gateway.connect_uplink().await;
         let run = async |index, mbit_per_second: u32| {
             let syn_count = mbit_per_second as usize * PROBES_PER_MBIT;
-            run_flooded_epoch(&gateway, &uplink, index, (100, syn_count), (0, &|_| {})).await
+            let counts = if is_unused { (syn_count, 0) } else { (100, syn_count) };
+            run_flooded_epoch(&gateway, &uplink, index, counts, (0, &|_| {})).await
         };
         for index in 0..3 {
             run(index, 0).await;
         }
-        let link = format!("rate={rate} delay_millis={delay_millis}");
+        let link = format!("rate={rate} delay_millis={delay_millis} is_unused={is_unused}");
         for index in 3..7 {
-            assert_eq!(run(index, 2 * rate).await, (0, vec![QueueFull]), "{link} index={index}");
+            let (missing_count, causes) = run(index, 2 * rate).await;
+            assert_eq!(
+                (missing_count > 0, causes),
+                (is_unused, vec![QueueFull]),
+                "{link} index={index}"
+            );
         }
         // Like every overflow, the loss is reported for as long as it affects the scan window.
         for index in 7..6 + WINDOW_EPOCHS {

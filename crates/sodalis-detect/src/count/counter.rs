@@ -129,10 +129,6 @@ impl<Host, Address> Observation<Host, Address> {
     pub fn get_end_millis(&self) -> i64 {
         i64::from(self.end_deciseconds) * MILLIS_PER_DECISECOND
     }
-
-    pub fn estimate_packets(&self) -> u64 {
-        u64::from(self.sampled_packets) * u64::from(self.sampling_interval)
-    }
 }
 
 #[inline(always)]

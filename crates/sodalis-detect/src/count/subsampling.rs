@@ -1,8 +1,7 @@
 //! Shrinking the counts of a flood that a collector's link cannot carry.
 //!
 //! The records to the busiest destinations are sampled again, as if their exporter had a higher sampling
-//! interval. Their estimated rates stay the same. Other destinations and the probes of unused space keep all
-//! their records.
+//! interval. Their estimated rates stay the same. Other destinations keep all their records.
 
 use foldhash::HashMap;
 use rand::Rng;
@@ -15,12 +14,17 @@ use crate::flood::feeds::FeedRun;
 const MAX_FACTOR: u32 = 1024;
 
 impl Counts {
-    /// Keeps about one in `divisor` of the records that are no probes of unused space. Returns whether it has
-    /// removed any.
-    pub fn subsample_floods(&mut self, divisor: usize, rng: &mut impl Rng) -> bool {
+    /// Keeps about one in `divisor` of the records. The scan rule cannot scale the probes of unused space, so
+    /// they take part only if it `includes_probes`. Returns whether it has removed any record.
+    pub fn subsample_floods(
+        &mut self,
+        divisor: usize,
+        includes_probes: bool,
+        rng: &mut impl Rng,
+    ) -> bool {
         let old_byte_count = self.get_byte_count();
-        subsample_family(&mut self.ipv4, &mut self.feed_runs, 0, divisor, rng);
-        subsample_family(&mut self.ipv6, &mut self.feed_runs, 1, divisor, rng);
+        subsample_family(&mut self.ipv4, &mut self.feed_runs, 0, divisor, includes_probes, rng);
+        subsample_family(&mut self.ipv6, &mut self.feed_runs, 1, divisor, includes_probes, rng);
         self.get_byte_count() < old_byte_count
     }
 }
@@ -31,9 +35,13 @@ fn subsample_family<F: AddressFamily>(
     runs: &mut [FeedRun],
     family_index: usize,
     divisor: usize,
+    includes_probes: bool,
     rng: &mut impl Rng,
 ) {
-    let factors = compute_factors::<F>(&counts.observations, divisor);
+    let is_included = |it: &&FamilyObservation<F>| includes_probes || !it.is_unused_space_probe();
+    let included = counts.observations.iter().filter(is_included);
+    let factors =
+        compute_factors(included.map(|it| F::get_destination_prefix(it.destination)), divisor);
     let get_factor =
         |destination| factors.get(&F::get_destination_prefix(destination)).copied().unwrap_or(1);
     let mut observations = std::mem::take(&mut counts.observations).into_iter();
@@ -41,7 +49,7 @@ fn subsample_family<F: AddressFamily>(
         let (mut run_counts, first_index) = (run.observation_counts, counts.observations.len());
         for mut observation in observations.by_ref().take(run_counts[family_index] as usize) {
             let factor = get_factor(observation.destination);
-            if observation.sampled_packets < factor && !observation.is_unused_space_probe() {
+            if observation.sampled_packets < factor && is_included(&&observation) {
                 if !rng.random_ratio(observation.sampled_packets, factor) {
                     continue;
                 }
@@ -65,14 +73,9 @@ fn subsample_family<F: AddressFamily>(
 
 /// Returns a power of two for each destination prefix, by which its sampling interval rises. The prefixes get
 /// equal shares of the records that remain, and leave what they do not need to the others.
-fn compute_factors<F: AddressFamily>(
-    observations: &[FamilyObservation<F>],
-    divisor: usize,
-) -> HashMap<u64, u32> {
+fn compute_factors(prefixes: impl Iterator<Item = u64>, divisor: usize) -> HashMap<u64, u32> {
     let mut record_counts = HashMap::<u64, usize>::default();
-    for observation in observations.iter().filter(|it| !it.is_unused_space_probe()) {
-        *record_counts.entry(F::get_destination_prefix(observation.destination)).or_default() += 1;
-    }
+    prefixes.for_each(|prefix| *record_counts.entry(prefix).or_default() += 1);
     let mut remaining_count = record_counts.values().sum::<usize>() as f64 / divisor.max(1) as f64;
     let mut record_counts = Vec::from_iter(record_counts);
     record_counts.sort_unstable_by_key(|&(prefix, count)| (count, prefix));

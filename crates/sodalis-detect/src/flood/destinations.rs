@@ -8,7 +8,7 @@ use sodalis_sketch::{Flag, Prefix, Vector};
 
 use super::buckets::{Buckets, UsualArrivals, Volume};
 use super::classify::Purpose;
-use super::row::{FloodRow, sum_samples};
+use super::row::{FloodRow, FlowKind, sum_samples};
 use crate::address::AddressFamily;
 use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
@@ -17,6 +17,8 @@ use crate::settings::{Rules, Structure};
 const MIN_PREFIX_SURGE: f32 = 1.0 / 12.0;
 /// The same from which an address is a target of its prefix's flood.
 const MIN_ADDRESS_SURGE: f32 = 1.0 / 2.0;
+/// The same from which a region's senders are examined, without the excess of its flooded prefixes.
+const MIN_SPREAD_SURGE: f32 = 1.0 / 2.0;
 /// The traffic of a prefix, in thresholds, from which its addresses are counted too.
 const MIN_BUSY_PREFIX: f32 = 1.0 / 8.0;
 /// The largest part of itself by which a baseline falls in one time constant, so that it outlasts a pause.
@@ -26,10 +28,8 @@ const ARRIVAL_RISE_WEIGHT: f32 = 1.0 / 4.0;
 /// The most by which a baseline rises in one time constant, in thresholds, while a flood has
 /// reported sources. A lasting change of legitimate traffic must become ordinary in the end.
 pub const MAX_ATTRIBUTED_RISE: f32 = 1.0 / 64.0;
-/// The same while a flood has none.
+/// The same for a prefix at any other time, and for an address or region while its flood has no sources.
 pub const MAX_UNATTRIBUTED_RISE: f32 = 1.0 / 4.0;
-/// Without a flood, a large baseline may instead rise by this part of itself.
-const MAX_RELATIVE_RISE: f32 = 1.0 / 16.0;
 /// The most SYNs or pings to a prefix, in thresholds, that a warm-up takes to be ordinary.
 const MAX_INITIAL_CONTROL_TRAFFIC: f32 = 5.0;
 /// A baseline below this part of the threshold is not worth keeping.
@@ -122,7 +122,8 @@ pub struct Surges {
     /// For each prefix and vector, the excess packets of its surging addresses.
     pub address_excess: HashMap<TrafficKey, f32>,
     prefixes: HashSet<u64>,
-    regions: HashSet<u64>,
+    /// Those with more excess than their heavy prefixes explain, each with whether it is TCP.
+    regions: HashSet<(u64, bool)>,
     /// One bit for the region of each of `prefixes` and `regions`, modulo 127. It spares most lookups.
     region_bits: u128,
 }
@@ -135,7 +136,8 @@ impl Surges {
         let prefix = row.get_destination_prefix();
         let region = prefix >> F::REGION_BITS;
         self.region_bits >> (region % 127) & 1 == 1
-            && (self.prefixes.contains(&prefix) || self.regions.contains(&region))
+            && (self.prefixes.contains(&prefix)
+                || self.regions.contains(&(region, row.flow_kind == FlowKind::Tcp)))
     }
 }
 
@@ -277,7 +279,7 @@ impl Destinations {
         noise_key: &NoiseKey,
         rules: &Rules,
     ) -> Surges {
-        let mut surges = Surges::default();
+        let (mut surges, mut spread_excess) = (Surges::default(), HashMap::<_, Volume>::default());
         let lowest_threshold = rules.lowest_flood_threshold * MIN_NOISE_FACTOR;
         let has_samples = |(_, it): &(_, &Traffic)| it.samples >= rules.get_direct_min_samples();
         for (&key, traffic) in self.traffic.iter().filter(has_samples) {
@@ -313,10 +315,8 @@ impl Destinations {
             };
             let initial_packets =
                 Some(initial_packets).filter(|&it| is_prefix_vector && it >= threshold.packets);
-            if excess.combine_with(arrival_excess, f32::max).get_fraction_of(threshold)
-                < min_fraction
-                && initial_packets.is_none()
-            {
+            let max_excess = excess.combine_with(arrival_excess, f32::max);
+            if max_excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
                 continue;
             }
             let surge = Surge {
@@ -333,16 +333,28 @@ impl Destinations {
                     let key = TrafficKey::new(Destination::Prefix(index), key.get_vector());
                     *surges.address_excess.entry(key).or_default() += excess.packets;
                 }
-                Destination::Prefix(index) => _ = surges.prefixes.insert(index),
-                Destination::Region(index) => _ = surges.regions.insert(index),
+                Destination::Prefix(index) => {
+                    surges.prefixes.insert(index);
+                    surges.region_bits |= 1 << ((index >> F::REGION_BITS) % 127);
+                    if max_excess.get_fraction_of(threshold) >= 1.0 {
+                        *spread_excess.entry(key.to_region::<F>()).or_default() +=
+                            max_excess * -1.0;
+                    }
+                }
+                Destination::Region(_) => *spread_excess.entry(key).or_default() += max_excess,
             };
         }
-        let regions = surges
-            .prefixes
-            .iter()
-            .map(|prefix| prefix >> F::REGION_BITS)
-            .chain(surges.regions.iter().copied());
-        surges.region_bits = regions.fold(0, |bits, region| bits | 1 << (region % 127));
+        for (key, surge) in &surges.by_key {
+            if let (Destination::Region(index), Some(vector)) =
+                (key.get_destination(), key.get_vector())
+                && spread_excess[key].get_fraction_of(surge.threshold) >= MIN_SPREAD_SURGE
+            {
+                use Vector::{AckRst, Fragment, Syn, SynAck, Tcp, TcpReply};
+                let is_tcp = matches!(vector, Syn | SynAck | AckRst | Tcp | TcpReply);
+                surges.regions.extend([(index, is_tcp), (index, is_tcp || vector == Fragment)]);
+                surges.region_bits |= 1 << (index % 127);
+            }
+        }
         surges
     }
 
@@ -386,13 +398,10 @@ impl Destinations {
             }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
-            let max_rise = match (traffic.rise_limit, key.get_destination()) {
-                (Some((max_rise, _)), _) => threshold * max_rise,
-                // Without a limit, the baseline would follow a slowly growing flood.
-                (None, Destination::Prefix(_)) => (threshold * MAX_UNATTRIBUTED_RISE)
-                    .combine_with(traffic.baseline * MAX_RELATIVE_RISE, f32::max),
-                _ => threshold * f32::INFINITY,
-            };
+            // Without a limit, the baseline of a prefix would follow a slowly growing flood.
+            let is_prefix = matches!(key.get_destination(), Destination::Prefix(_));
+            let usual_limit = if is_prefix { MAX_UNATTRIBUTED_RISE } else { f32::INFINITY };
+            let max_rise = threshold * traffic.rise_limit.map_or(usual_limit, |limit| limit.0);
             for bucket in traffic.buckets.open_epoch(bucket_count) {
                 let min_change = traffic.baseline * if can_fall { -MAX_FALL } else { 0.0 };
                 let change = (bucket - traffic.baseline)

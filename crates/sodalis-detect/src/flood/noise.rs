@@ -6,7 +6,8 @@
 
 use super::row::{FloodRow, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
-use crate::scan::noise::{SOURCES_PER_BLOCK, compute_poisson_quantile};
+use crate::scan::noise::{RaisedZones, SOURCES_PER_BLOCK, compute_poisson_quantile};
+use crate::scan::row::COUNT_SCALE;
 
 /// The probability that spoofing gives one host a member's vote. If all of IPv4 is spoofed at each of
 /// 400 members, three of them then vote for the same host in one window of 1,000.
@@ -45,29 +46,11 @@ impl Floors {
         count_records(rows, self.record_samples) >= floor || rows.iter().any(is_flow)
     }
 
-    pub fn convert_to_samples(&self, floor: f32) -> f32 {
-        floor * self.record_samples
-    }
-}
-
-/// The sources at which noise could reach `flood_min_sampled_packets`.
-#[derive(Clone, Copy, Default)]
-pub struct RaisedFloors {
-    pub source_count: u64,
-    pub max_samples: f32,
-}
-
-impl RaisedFloors {
-    pub fn add_source(&mut self, floors: Floors, min_samples: f32) {
-        let max_samples = floors.convert_to_samples(floors.source);
-        if max_samples > min_samples {
-            self.merge_floors(Self { source_count: 1, max_samples });
-        }
-    }
-
-    pub fn merge_floors(&mut self, other: Self) {
-        self.source_count += other.source_count;
-        self.max_samples = self.max_samples.max(other.max_samples);
+    /// Returns this source, if noise could give it `min_samples`.
+    pub fn measure_rise(&self, min_samples: f32) -> RaisedZones {
+        let samples = self.source * self.record_samples;
+        let source_count = u64::from(samples > min_samples);
+        RaisedZones { source_count, record_count: 0.0, max_floor: samples as u64 * COUNT_SCALE }
     }
 }
 

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use sodalis_sketch::{Family, FlagSet, Prefix, Vector};
 
 use super::classify::Purpose;
-use super::noise::{RaisedFloors, visit_sources};
+use super::noise::visit_sources;
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, FlowKind, compute_mean_packets, split_by_prefix, sum_samples};
 use super::votes::NewVotes;
@@ -55,10 +55,8 @@ pub fn vote_on_rows<F: AddressFamily>(
                 if sum_samples(rows) < min_samples && !has_ancestors {
                     return;
                 }
-                let mut raised = RaisedFloors::default();
-                raised.add_source(floors, min_samples);
-                let is_real =
-                    |rows: &[_], floor| raised.source_count == 0 || floors.is_reached(rows, floor);
+                let is_noisy = floors.measure_rise(min_samples).source_count > 0;
+                let is_real = |rows: &[_], floor| !is_noisy || floors.is_reached(rows, floor);
                 let hosts = split_by_prefix(rows, 0).filter(|rows| !is_stream(rows));
                 let light_rows = hosts.clone().filter(|rows| !is_real(rows, floors.host)).flatten();
                 let is_source_real = is_real(&Vec::from_iter(light_rows.copied()), floors.source);

@@ -100,6 +100,8 @@ pub struct Flows {
     pub has_odd_port: bool,
     /// Whether they are streams. Random ports give nearly every packet a flow of its own.
     pub are_lasting: bool,
+    /// The estimated packets a second of each flow.
+    pub flow_rate: f32,
     /// The pairs of samples that would share a flow, if each flow had one packet a second.
     pub expected_pairs: f32,
 }
@@ -134,6 +136,7 @@ impl Flows {
             has_odd_port: flows.iter().any(|((_, flow), _)| (flow.1 | flow.2) % 2 == 1),
             are_lasting: pairs > MIN_LASTING_FLOW_RATE * expected_pairs
                 && pairs * MAX_LASTING_FLOW_COUNT > samples * samples / 2.0,
+            flow_rate: pairs / expected_pairs,
             expected_pairs,
         }
     }

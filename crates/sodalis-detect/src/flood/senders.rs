@@ -8,11 +8,12 @@ use sodalis_sketch::Vector;
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
 use super::destinations::TrafficKey;
-use super::noise::{RaisedFloors, visit_sources};
+use super::noise::visit_sources;
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
 use super::usual_rates::History;
 use crate::address::AddressFamily;
+use crate::scan::noise::RaisedZones;
 
 /// A sender's connections carry data if one in this many of its packets shows that.
 const MAX_PACKETS_PER_DATA_PACKET: f32 = 32.0;
@@ -49,7 +50,7 @@ pub struct Senders<F: AddressFamily> {
     pub is_attributed: Vec<bool>,
     /// The traffic of the hosts and sources that recur too often to be spoofed.
     pub real_traffic: HashMap<TrafficKey, Buckets>,
-    pub raised_floors: RaisedFloors,
+    pub raised_floors: RaisedZones,
 }
 
 impl<F: AddressFamily> Senders<F> {
@@ -63,7 +64,7 @@ impl<F: AddressFamily> Senders<F> {
         let (mut senders, mut light_rows) = (Self::default(), Vec::new());
         let count_dropped = |block| partition.table.count_dropped_records(block);
         visit_sources(rows, count_dropped, |rows, floors| {
-            senders.raised_floors.add_source(floors, rules.get_direct_min_samples());
+            senders.raised_floors.merge_zones(floors.measure_rise(rules.get_direct_min_samples()));
             light_rows.clear();
             let is_real = |rows: &[_], floor: f32| floors.is_reached(rows, floor.max(2.0));
             let is_source_real = is_real(rows, floors.source);
@@ -91,13 +92,9 @@ impl<F: AddressFamily> Senders<F> {
             if sum_samples(&light_rows) >= rules.get_direct_min_samples()
                 && floors.is_reached(&light_rows, floors.source)
             {
-                senders.add_sender(&light_rows, false, |is_initial| {
-                    partition.source_rates.get_history(
-                        rows[0].get_source(),
-                        is_initial,
-                        epoch,
-                        rules,
-                    )
+                let (rates, source) = (&partition.source_rates, rows[0].get_source());
+                senders.add_sender(&light_rows, false, |it| {
+                    rates.get_history(source, it, epoch, rules)
                 });
             }
         });

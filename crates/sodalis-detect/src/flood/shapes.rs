@@ -112,14 +112,14 @@ pub fn find_shape<F: AddressFamily>(
             ));
         }
         Purpose::Session if is_one_address && flows.has_many_source_ports => {
-            return Some((spread, flows.are_lasting && (length.is_none() || size == Size::Full)));
+            return Some((spread, flows.are_lasting && (length.is_none() || size != Size::Medium)));
         }
         // RTP uses only even ports.
         Purpose::Datagram if flows.are_many && !flows.has_odd_port && port.is_none() => {
             return None;
         }
         Purpose::Datagram if flows.are_many && is_one_address => {
-            let is_voice = size <= Size::Small && port.is_none();
+            let is_voice = size == Size::Small || (size < Size::Small && port.is_none());
             return Some((spread, flows.are_lasting && (length.is_none() || is_voice)));
         }
         // Servers and relays send to many addresses too, but from few ports to their clients' ports.

@@ -1,5 +1,7 @@
 //! The rows of the flood window for some source blocks, and how they shrink at the memory limit.
 
+use foldhash::HashMap;
+
 use super::classify::Purpose;
 use super::destinations::Surges;
 use super::noise::get_block_shift;
@@ -7,6 +9,8 @@ use super::partition::PARTITION_COUNT;
 use super::row::{FloodRow, FlowKind};
 use crate::address::AddressFamily;
 use crate::scan::noise::SOURCES_PER_BLOCK;
+use crate::scan::row::SaturatingSet;
+use crate::scan::sorting::push_row;
 use crate::settings::{Rules, Structure};
 
 /// The rows of one host, vector and epoch beyond which rows to one address are folded. The shapes
@@ -30,12 +34,7 @@ pub struct FloodTable<F: AddressFamily> {
 impl<F: AddressFamily> FloodTable<F> {
     #[inline(always)]
     pub fn add_row(&mut self, row: FloodRow<F>) {
-        if self.rows.len() == self.rows.capacity() {
-            // Doubling would leave much of the memory limit to unused capacity.
-            self.rows.reserve_exact(self.rows.len() / 4 + 8);
-        }
-        crate::scan::sorting::prefetch_line(self.rows.as_ptr_range().end.wrapping_add(4));
-        self.rows.push(row);
+        push_row(&mut self.rows, row);
     }
 
     pub fn count_dropped_records(&self, block: u64) -> f32 {
@@ -87,7 +86,7 @@ impl<F: AddressFamily> FloodTable<F> {
         seed: u64,
         rules: &Rules,
     ) -> (usize, bool) {
-        let cutoffs =
+        let mut cutoffs =
             [pressure, pressure.saturating_sub(SURGE_PRIORITY)].map(|it| (1_u32 << it.min(20)) / 2);
         // Hosts that share a counter stay until a later call, which has another seed.
         let mut host_samples =
@@ -109,6 +108,12 @@ impl<F: AddressFamily> FloodTable<F> {
             host_samples[host] = host_samples[host].saturating_add((row.samples as u16).max(1));
             source_rows[source] = source_rows[source].saturating_add(1);
             block_rows[block] += 1;
+        }
+        // If light hosts have few of the rows, folding those of the heavy ones frees more and loses less.
+        let light_samples =
+            host_samples.iter().map(|&it| u64::from(it)).filter(|&it| it <= cutoffs[1].into());
+        if light_samples.sum::<u64>() < self.rows.len() as u64 / 8 {
+            cutoffs[1] = 0;
         }
         // The light hosts of a source stay if it has far more of them than its neighbours.
         let source_cutoffs = block_rows.map(|count| {
@@ -145,13 +150,11 @@ impl<F: AddressFamily> FloodTable<F> {
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
         if usize::from(source_rows.into_iter().max().unwrap_or(0)) + 1 >= max_row_count {
-            self.fold_rows(max_row_count.max(1));
+            self.fold_rows(max_row_count);
         }
-        self.rows.shrink_to((2 * retained_count).max(
-            rules.get_budget_bytes(Structure::FloodRows)
-                / size_of::<FloodRow<F>>()
-                / PARTITION_COUNT,
-        ));
+        let usual_count =
+            rules.count_fitting::<FloodRow<F>>(Structure::FloodRows) / PARTITION_COUNT;
+        self.rows.shrink_to(usual_count.max(2 * retained_count));
         // The shape of these rows depends on the number of their flows.
         let lacks_flows = |row: &FloodRow<F>| {
             row.flow_kind == FlowKind::Folded
@@ -160,11 +163,12 @@ impl<F: AddressFamily> FloodTable<F> {
         };
         let has_lost_flows =
             max_row_count < MAX_UNFOLDED_ROW_COUNT && self.rows.iter().any(lacks_flows);
-        (dropped_count, has_lost_flows || has_lost_suspect)
+        (dropped_count, has_lost_flows || has_lost_suspect || max_row_count == 0)
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one
-    /// address, then those to one prefix, and at last those to one region.
+    /// address, then those to one prefix, and at last those to one region. With 0, it starts at prefixes.
+    /// It keeps the distinct ports and addresses that the vote for a source counts.
     fn fold_rows(&mut self, max_row_count: usize) {
         let get_group =
             |row: &FloodRow<F>| (row.get_host(), row.age, row.vector, row.purpose as u8);
@@ -173,21 +177,28 @@ impl<F: AddressFamily> FloodTable<F> {
         for rows in hosts.filter(|rows| rows.len() > max_row_count) {
             rows.sort_by_key(|row| (get_group(row), row.get_flow()));
         }
-        let mut retained_count = 1;
+        let mut retained_count = 1_usize;
+        let mut spreads = HashMap::<_, (SaturatingSet<_>, SaturatingSet<_>)>::default();
         self.rows.dedup_by(|row, retained| {
             if get_group(row) != get_group(retained) {
                 retained_count = 0;
             }
             let difference = row.get_destination_prefix() ^ retained.get_destination_prefix();
-            let is_folded = match retained_count / max_row_count {
-                // A light host keeps its records apart, because the noise floor counts them.
-                0 => {
-                    retained_count >= MIN_UNFOLDED_ROW_COUNT
-                        && row.get_flow() == retained.get_flow()
-                }
-                1..16 => row.get_flow().0 == retained.get_flow().0,
-                16..256 => difference == 0,
-                _ => difference >> F::REGION_BITS == 0,
+            let is_folded =
+                match retained_count.checked_div(max_row_count).unwrap_or(16 * retained_count) {
+                    // A light host keeps its records apart, because the noise floor counts them.
+                    0 => {
+                        retained_count >= MIN_UNFOLDED_ROW_COUNT
+                            && row.get_flow() == retained.get_flow()
+                    }
+                    1..16 => row.get_flow().0 == retained.get_flow().0,
+                    16..256 => difference == 0,
+                    _ => difference >> F::REGION_BITS == 0,
+                };
+            let is_folded = is_folded && {
+                let (ports, addresses) =
+                    spreads.entry((row.get_source(), row.age, row.vector)).or_default();
+                !(ports.insert_value(row.port) | addresses.insert_value(row.destination))
             };
             if is_folded {
                 retained.fold_row(row);

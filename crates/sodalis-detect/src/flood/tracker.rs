@@ -5,7 +5,7 @@ use std::mem;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{Kind, Parallelism, Vector};
+use sodalis_sketch::{Parallelism, Vector};
 
 use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
@@ -14,7 +14,6 @@ use super::destinations::{
     Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
     TrafficKey,
 };
-use super::noise::RaisedFloors;
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
@@ -25,8 +24,8 @@ use super::usual_rates::{LearningContext, UsualRates};
 use super::votes::{HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::count::counter::FamilyObservation;
-use crate::report::evidence::NoiseFloor;
 use crate::report::output::Output;
+use crate::scan::noise::RaisedZones;
 use crate::secret::{NoiseKey, SecretLimit};
 use crate::settings::{Rules, Structure};
 
@@ -127,13 +126,10 @@ impl<F: AddressFamily> FloodTracker<F> {
             self.shrinker.max_row_count.unwrap_or_else(|| self.draw_row_limit(rules));
         self.shrinker.max_row_count = Some(max_row_count);
         let mut rows = Vec::with_capacity(CHUNK_LENGTH);
+        let create_row = |it| FloodRow::<F>::from_observation(it, warm_epoch_count, rules);
         for chunk in observations.chunks(CHUNK_LENGTH) {
             rows.clear();
-            rows.extend(
-                chunk
-                    .iter()
-                    .filter_map(|it| FloodRow::<F>::from_observation(it, warm_epoch_count, rules)),
-            );
+            rows.extend(chunk.iter().filter_map(create_row));
             if !rules.has_baselines() {
                 rows.retain(plain::is_plain_row);
             }
@@ -150,7 +146,7 @@ impl<F: AddressFamily> FloodTracker<F> {
 
     /// Ordinary traffic counts towards the limit, so a prober could measure it against a known one.
     fn draw_row_limit(&self, rules: &Rules) -> usize {
-        let max_count = rules.get_budget_bytes(Structure::FloodRows) / size_of::<FloodRow<F>>();
+        let max_count = rules.count_fitting::<FloodRow<F>>(Structure::FloodRows);
         let time = self.last_epoch.map_or(0, |epoch| epoch.0 as u32);
         self.noise_key.draw_varying_limit(SecretLimit::FloodRows, time, max_count / 4..max_count)
     }
@@ -219,9 +215,8 @@ impl<F: AddressFamily> FloodTracker<F> {
 
         let surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
         let new_votes = self.judge_surges(&surges, epoch, rules, output);
-        let held_count: usize =
-            self.partitions.iter().map(|it| it.held_votes.list_votes().len()).sum();
-        let vote_count = held_count + new_votes.iter().map(NewVotes::count_votes).sum::<usize>();
+        let vote_count =
+            self.count_held_votes() + new_votes.iter().map(NewVotes::count_votes).sum::<usize>();
         let tasks = self.partitions.iter_mut().zip(new_votes);
         let parallelism = self.parallelism.limit_to_elements(vote_count);
         for votes in parallelism.map_tasks(tasks, |(partition, mut votes)| {
@@ -241,6 +236,10 @@ impl<F: AddressFamily> FloodTracker<F> {
             dropped_key_count > 0 || self.incomplete_epoch_count > 0;
         self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
         dropped_key_count + self.shrinker.dropped_count
+    }
+
+    fn count_held_votes(&self) -> usize {
+        self.partitions.iter().map(|it| it.held_votes.list_votes().len()).sum()
     }
 
     fn skip_to_epoch(&mut self, epoch: Epoch, rules: &Rules) {
@@ -299,16 +298,11 @@ impl<F: AddressFamily> FloodTracker<F> {
             }
             self.record_flood(key, vector, MAX_ATTRIBUTED_RISE, surges, rules);
         }
-        let mut raised = RaisedFloors::default();
-        senders.iter().for_each(|senders| raised.merge_floors(senders.raised_floors));
-        let noisy_vectors =
-            self.spoofed.get_vectors().iter_flags().filter(|_| raised.source_count > 0);
-        output.evidence.noise_floors.extend(noisy_vectors.map(|vector| NoiseFloor {
-            kind: Kind::Flood,
-            vector: Some(vector),
-            prefix_count: raised.source_count,
-            max_threshold: raised.max_samples as u64,
-        }));
+        let mut raised = RaisedZones::default();
+        senders.iter().for_each(|senders| raised.merge_zones(senders.raised_floors));
+        for vector in self.spoofed.get_vectors().iter_flags() {
+            output.evidence.add_noise_floor(Some(vector), raised);
+        }
         votes
     }
 
@@ -337,8 +331,7 @@ impl<F: AddressFamily> FloodTracker<F> {
         let max_count = rules.get_budget_bytes(Structure::UsualRates)
             / USUAL_RATE_BYTES
             / (2 * PARTITION_COUNT);
-        let held_count: usize =
-            self.partitions.iter().map(|it| it.held_votes.list_votes().len()).sum();
+        let held_count = self.count_held_votes();
         let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
         for partition in &mut self.partitions {
             if rules.has_baselines() {

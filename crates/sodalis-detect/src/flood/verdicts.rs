@@ -91,6 +91,11 @@ impl<F: AddressFamily> Case<'_, F> {
         self.packets >= factor * self.context.rules.flood_min_source_packets
     }
 
+    /// Few samples overstate the rate of some senders in a crowd, by up to two standard errors.
+    fn clearly_reaches_rate(&self, factor: f32) -> bool {
+        self.reaches_rate(factor / (1.0 - 2.0 / self.samples.max(9.0).sqrt()))
+    }
+
     fn reaches_samples(&self, factor: f32) -> bool {
         self.samples >= factor * self.context.rules.get_direct_min_samples()
     }
@@ -196,17 +201,10 @@ impl<F: AddressFamily> Case<'_, F> {
             let casts_doubt = shape == Shape::Lookups || (is_stream && has_samples && has_rate);
             return if casts_doubt { Verdict::Innocent(shape) } else { Verdict::Unknown };
         }
-        let stream_rate = match shape {
-            // The acknowledgements of a download.
-            _ if profile.port == Some(QUIC_PORT) && profile.size <= Size::Header => {
-                other_stream.min_rate
-            }
-            // Few samples overstate the rate of some players in a crowd, by up to two standard errors.
-            _ if required.min_rate < other_stream.min_rate => {
-                required.min_rate / (1.0 - 2.0 / self.samples.max(9.0).sqrt())
-            }
-            _ => required.min_rate,
-        };
+        // These may be the acknowledgements of a download.
+        let has_quic_headers = profile.port == Some(QUIC_PORT) && profile.size <= Size::Header;
+        let stream_rate = if has_quic_headers { other_stream.min_rate } else { required.min_rate };
+        let is_fast = self.reaches_rate(other_stream.min_rate);
         let has_certain_samples = self.reaches_samples(required.certain_samples);
         let is_certain = match shape {
             _ if is_stream => self.reaches_rate(4.0 * stream_rate),
@@ -220,7 +218,7 @@ impl<F: AddressFamily> Case<'_, F> {
             }
             _ => has_certain_samples && sender.mixed_samples == 0.0 && proof >= 1.0,
         };
-        let is_light = !sender.is_host || !self.reaches_rate(MAX_CLIENT_RATE);
+        let is_light = !sender.is_host || !self.clearly_reaches_rate(MAX_CLIENT_RATE);
         let is_like_client = match shape {
             Shape::Control => is_light && profile.size <= Size::Header,
             Shape::ManyFlows | Shape::Spray => {
@@ -229,12 +227,17 @@ impl<F: AddressFamily> Case<'_, F> {
             }
             _ => shape == Shape::OtherStream,
         };
+        // A trunk or a NAT address has several slow streams.
+        let has_slow_flows = self.flows.count > 1
+            && self.flows.flow_rate < STREAM_RATES[1]
+            && (profile.length.is_none() || profile.size <= Size::Small);
         let suspicion = Suspicion {
             is_certain,
-            is_slow: is_stream && !self.reaches_rate(stream_rate),
+            is_slow: is_stream
+                && (has_slow_flows || !(is_fast || self.clearly_reaches_rate(stream_rate))),
             is_other_stream: matches!(shape, Shape::Stream(_))
                 && (vector == Vector::Udp && profile.size < Size::Full)
-                && self.reaches_rate(other_stream.min_rate),
+                && is_fast,
             is_like_client: is_like_client && !is_crafted,
             proof,
         };

@@ -37,12 +37,12 @@ impl Evidence {
         })
     }
 
-    /// Records the raised `zones` of a scan rule.
-    pub(crate) fn add_noise_floor(&mut self, zones: RaisedZones) {
+    /// Records the raised `zones` of a flood `vector`, or else of the scan rule.
+    pub(crate) fn add_noise_floor(&mut self, vector: Option<Vector>, zones: RaisedZones) {
         if zones.source_count > 0 {
             self.noise_floors.push(NoiseFloor {
-                kind: Kind::Scan,
-                vector: None,
+                kind: vector.map_or(Kind::Scan, |_| Kind::Flood),
+                vector,
                 prefix_count: zones.source_count,
                 max_threshold: zones.max_floor.div_ceil(COUNT_SCALE),
             });

@@ -25,8 +25,6 @@ pub const MIN_BLOCK_HOST_COUNT: usize = 16;
 const MIN_ZONE_HOST_COUNT: usize = 32;
 /// The records from which a host stands out from sparse noise.
 const LIGHT_RECORD_LIMIT: u64 = 3;
-/// A random source address does not recur within a flow, so spoofed records have few packets.
-pub const MAX_SPOOFED_RECORD_WEIGHT: u8 = 4;
 /// The probability that noise gets a given source reported by one member.
 const FALSE_VOTE_PROBABILITY: f64 = 1e-6;
 /// The noise records for each source from which a source without any is outside the spoofed range.
@@ -63,7 +61,6 @@ pub struct Tally {
     pub count: u64,
     /// The host's rows in the open epoch, as indices into its block's rows.
     pub rows: Range<u32>,
-    pub record_weight: u8,
     pub depth: Depth,
     pub history: History,
     /// Whether the host has `scan_min_service_addresses`, which replace the threshold.
@@ -72,23 +69,13 @@ pub struct Tally {
 
 impl Tally {
     #[inline]
-    pub fn new(host: u64, count: u64, rows: Range<u32>, record_weight: u8) -> Self {
-        Self {
-            host,
-            count,
-            rows,
-            record_weight,
-            depth: Depth::Host,
-            history: History::New,
-            scans_service: false,
-        }
+    pub fn new(host: u64, count: u64, rows: Range<u32>) -> Self {
+        Self { host, count, rows, depth: Depth::Host, history: History::New, scans_service: false }
     }
 
     /// Returns whether noise could explain this host, given that it stays below `limit` records.
     fn is_light(&self, limit: u64) -> bool {
-        self.record_weight <= MAX_SPOOFED_RECORD_WEIGHT
-            && self.count < limit * u64::from(self.record_weight)
-            && self.history == History::New
+        self.count < limit && self.history == History::New
     }
 
     pub fn get_row_range(&self) -> Range<usize> {
@@ -181,8 +168,6 @@ fn find_zone_ends<F: AddressFamily>(tallies: &[Tally]) -> [usize; ZONES_PER_BLOC
 pub struct Noise {
     /// For each zone, the mean count of a source, divided by [`COUNT_SCALE`].
     means: [f32; ZONES_PER_BLOCK],
-    /// The mean weight of a record, weighted by itself: the variance of a count over its mean.
-    record_weight: f32,
 }
 
 /// The counts, times [`COUNT_SCALE`], from which a prefix of each length is not noise.
@@ -213,35 +198,14 @@ impl RaisedZones {
 }
 
 impl Noise {
-    /// Returns the noise of `mean` single-packet records for each source.
+    /// Returns the noise of `mean` records for each source.
     pub fn from_uniform_mean(mean: f32) -> Self {
-        Self { means: [mean; ZONES_PER_BLOCK], record_weight: 1.0 }
+        Self { means: [mean; ZONES_PER_BLOCK] }
     }
 
     /// Estimates the noise among the `tallies` of one block, which are sorted by host. Hosts and
     /// sources that stand out from their neighbours are left out, so real sources do not add to it.
-    pub fn estimate_from_tallies<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
-        Self::estimate_zones::<F>(tallies, |counts, _| select_median(counts))
-    }
-
-    /// The same for the scan rule, to which a spoofed range may be as small as half of a zone.
     pub fn estimate_from_probes<F: AddressFamily>(tallies: &[Tally]) -> Option<Self> {
-        Self::estimate_zones::<F>(tallies, |counts, record_weight| {
-            counts.sort_unstable_by(f32::total_cmp);
-            let hit_counts = &counts[counts.partition_point(|&count| count == 0.0)..];
-            let median = counts[SOURCES_PER_ZONE / 2];
-            match median >= MIN_DENSE_RECORD_COUNT * record_weight {
-                true => hit_counts[hit_counts.len() / 2],
-                false => median,
-            }
-        })
-    }
-
-    /// `estimate_mean` takes the light counts of a zone's sources and the weight of a record.
-    fn estimate_zones<F: AddressFamily>(
-        tallies: &[Tally],
-        estimate_mean: impl Fn(&mut [f32], f32) -> f32,
-    ) -> Option<Self> {
         if tallies.len() < MIN_BLOCK_HOST_COUNT {
             return None;
         }
@@ -255,42 +219,39 @@ impl Noise {
         let zones =
             find_zone_ends::<F>(tallies).map(|end| &tallies[mem::replace(&mut start, end)..end]);
         let light_limits = zones.map(get_light_host_limit::<F>);
-        let (mut light_host_count, mut count_sum, mut weighted_sum) = (0, 0.0, 0.0);
+        let mut light_host_count = 0;
         for tally in tallies {
             if tally.is_light(light_limits[get_zone_index::<F>(tally)]) {
                 let count = tally.count as i64 as f32 / COUNT_SCALE as f32;
                 light_counts[get_source_index::<F>(tally)] += count;
                 light_host_count += 1;
-                count_sum += count;
-                weighted_sum += count * f32::from(tally.record_weight);
             }
         }
-        if light_host_count < MIN_BLOCK_HOST_COUNT || count_sum == 0.0 {
+        if light_host_count < MIN_BLOCK_HOST_COUNT {
             return None;
         }
-        let record_weight = weighted_sum / count_sum;
-        let block_mean = compute_trimmed_mean(&light_counts, record_weight);
+        let block_mean = compute_trimmed_mean(&light_counts);
         let mut means = [block_mean; ZONES_PER_BLOCK];
         for (zone_index, counts) in light_counts.chunks_mut(SOURCES_PER_ZONE).enumerate() {
             if zones[zone_index].len() >= MIN_BLOCK_HOST_COUNT {
                 // The standard error of this median is a third of the standard deviation.
-                let median = estimate_mean(counts, record_weight);
-                if median > block_mean + (block_mean * record_weight).sqrt() {
-                    means[zone_index] = median + (median * record_weight).sqrt() / 2.0;
+                let median = select_zone_median(counts);
+                if median > block_mean + block_mean.sqrt() {
+                    means[zone_index] = median + median.sqrt() / 2.0;
                 }
             }
         }
-        means.iter().any(|&mean| mean > 0.0).then_some(Self { means, record_weight })
+        means.iter().any(|&mean| mean > 0.0).then_some(Self { means })
     }
 
     /// Returns the zones in which noise could reach `threshold`.
     pub fn measure_raised_zones(&self, threshold: u64) -> RaisedZones {
         let mut zones = RaisedZones::default();
         for means in self.means.chunk_by(|a, b| a == b) {
-            let max_floor = self.compute_floor(self.bound_mean(means[0]), FALSE_VOTE_PROBABILITY);
+            let max_floor = Self::compute_floor(Self::bound_mean(means[0]), FALSE_VOTE_PROBABILITY);
             if max_floor > threshold {
                 let source_count = (means.len() * SOURCES_PER_ZONE) as u64;
-                let record_count = f64::from(means[0] / self.record_weight) * source_count as f64;
+                let record_count = f64::from(means[0]) * source_count as f64;
                 zones.merge_zones(RaisedZones { source_count, record_count, max_floor });
             }
         }
@@ -309,8 +270,8 @@ impl Noise {
         if zones.source_count > 0 {
             self.apply_floors::<F>(tallies, |mean| {
                 let floors =
-                    self.compute_floors::<F>(self.bound_mean(mean), |mean, prefix_count| {
-                        self.compute_floor(mean, FALSE_VOTE_PROBABILITY / prefix_count)
+                    Self::compute_floors::<F>(Self::bound_mean(mean), |mean, prefix_count| {
+                        Self::compute_floor(mean, FALSE_VOTE_PROBABILITY / prefix_count)
                     });
                 (floors.source > threshold).then_some(floors)
             });
@@ -321,10 +282,10 @@ impl Noise {
     /// Marks the known hosts as recurring whose count in the epoch noise is unlikely to explain.
     pub fn mark_active_scanners<F: AddressFamily>(&self, tallies: &mut [Tally]) {
         for tally in tallies.iter_mut().filter(|tally| tally.history == History::Known) {
-            let source_mean = self.bound_mean(self.means[get_zone_index::<F>(tally)]);
+            let source_mean = Self::bound_mean(self.means[get_zone_index::<F>(tally)]);
             let host_mean = source_mean / f64::from(1 << (2 * F::LEVEL_BITS));
             if host_mean > MAX_KNOWN_HOST_NOISE
-                && tally.count >= self.compute_floor(host_mean, FALSE_ACTIVITY_PROBABILITY)
+                && tally.count >= Self::compute_floor(host_mean, FALSE_ACTIVITY_PROBABILITY)
             {
                 tally.history = History::Recurring;
             }
@@ -335,34 +296,29 @@ impl Noise {
     /// The floors are low, so that a real source passes them with a fraction of its final count.
     pub fn mark_probable_noise<F: AddressFamily>(&self, tallies: &mut [Tally]) {
         self.apply_floors::<F>(tallies, |mean| {
-            let mean = f64::from(mean / self.record_weight);
+            let mean = f64::from(mean);
             (mean > 0.0).then(|| {
-                self.compute_floors::<F>(mean, |mean, prefix_count| {
+                Self::compute_floors::<F>(mean, |mean, prefix_count| {
                     // The fraction of records in prefixes with more than k is P(X >= k).
                     let retained_fraction = if prefix_count == 1.0 { 0.05 } else { 0.01 };
-                    self.compute_floor(mean, retained_fraction) + self.scale_records(1)
+                    Self::compute_floor(mean, retained_fraction) + COUNT_SCALE
                 })
             })
         });
     }
 
     /// Converts `mean` to records and adds two standard errors.
-    fn bound_mean(&self, mean: f32) -> f64 {
-        let mean = f64::from(mean / self.record_weight);
+    fn bound_mean(mean: f32) -> f64 {
+        let mean = f64::from(mean);
         mean + 2.0 * (mean / SOURCES_PER_BLOCK as f64).sqrt()
     }
 
-    fn scale_records(&self, record_count: u64) -> u64 {
-        (record_count as f64 * f64::from(self.record_weight) * COUNT_SCALE as f64) as u64
-    }
-
-    fn compute_floor(&self, mean: f64, probability: f64) -> u64 {
-        self.scale_records(compute_poisson_quantile(mean, probability))
+    fn compute_floor(mean: f64, probability: f64) -> u64 {
+        compute_poisson_quantile(mean, probability) * COUNT_SCALE
     }
 
     /// `compute_floor` takes the mean of a prefix and the number of such prefixes in a source.
     fn compute_floors<F: AddressFamily>(
-        &self,
         source_mean: f64,
         compute_floor: impl Fn(f64, f64) -> u64,
     ) -> Floors {
@@ -405,7 +361,6 @@ impl AddAssign for Noise {
     /// Adds the noise of another interval.
     fn add_assign(&mut self, other: Self) {
         self.means = std::array::from_fn(|index| self.means[index] + other.means[index]);
-        self.record_weight = self.record_weight.max(other.record_weight);
     }
 }
 
@@ -445,20 +400,28 @@ fn get_light_host_limit<F: AddressFamily>(zone: &[Tally]) -> u64 {
     record_limit * COUNT_SCALE
 }
 
+/// Returns the median of a zone's `counts`, or of the sources with noise if that is dense in half of the zone.
+fn select_zone_median(counts: &mut [f32]) -> f32 {
+    counts.sort_unstable_by(f32::total_cmp);
+    let hit_counts = &counts[counts.partition_point(|&count| count == 0.0)..];
+    let median = counts[SOURCES_PER_ZONE / 2];
+    if median >= MIN_DENSE_RECORD_COUNT { hit_counts[hit_counts.len() / 2] } else { median }
+}
+
 fn select_median(values: &mut [f32]) -> f32 {
     *values.select_nth_unstable_by(values.len() / 2, f32::total_cmp).1
 }
 
 /// Returns the mean of the `counts` that are consistent with a robust first estimate.
-fn compute_trimmed_mean(counts: &[f32; SOURCES_PER_BLOCK], record_weight: f32) -> f32 {
+fn compute_trimmed_mean(counts: &[f32; SOURCES_PER_BLOCK]) -> f32 {
     let empty_count = counts.iter().map(|&count| u32::from(count == 0.0)).sum::<u32>() as usize;
     // P(X = 0) = exp(-mean) is informative while enough sources are empty.
     let first_estimate = if empty_count >= SOURCES_PER_BLOCK / 4 {
         (SOURCES_PER_BLOCK as f32 / empty_count as f32).ln()
     } else {
-        (select_median(&mut counts.clone()) / record_weight).max(1.0)
+        select_median(&mut counts.clone()).max(1.0)
     };
-    let limit = compute_poisson_quantile(first_estimate.into(), 1e-3) as f32 * record_weight;
+    let limit = compute_poisson_quantile(first_estimate.into(), 1e-3) as f32;
     // One sum for each position in a zone, so that the additions are independent.
     let mut sums = [0.0; SOURCES_PER_ZONE];
     for zone in counts.as_chunks::<SOURCES_PER_ZONE>().0 {

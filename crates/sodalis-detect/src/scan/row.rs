@@ -32,46 +32,23 @@ pub struct Row<F: AddressFamily> {
     pub port: u16,
     /// The observation's protocol code and the count of folded targets.
     flags: u8,
-    /// The most that a single record added to `count`, divided by [`COUNT_SCALE`] and rounded up.
-    pub record_weight: u8,
+    /// Saved windows have this byte.
+    padding: u8,
 }
 
 impl<F: AddressFamily> Row<F> {
     #[inline(always)]
-    pub fn new(observation: &FamilyObservation<F>, count: u64, estimated_packets: u64) -> Self {
-        Self {
-            host: observation.host,
-            destination: observation.destination,
-            count: count.try_into().unwrap_or(u32::MAX),
-            estimated_packets: estimated_packets.try_into().unwrap_or(u32::MAX),
-            port: observation.port,
-            flags: observation.protocol_code & PROTOCOL_CODE_MASK,
-            record_weight: count.div_ceil(COUNT_SCALE).try_into().unwrap_or(u8::MAX),
-        }
+    pub fn from_probe(probe: &FamilyObservation<F>) -> Self {
+        let packets = probe.sampled_packets.saturating_mul(probe.sampling_interval);
+        let flags = probe.protocol_code & PROTOCOL_CODE_MASK;
+        Self { flags, ..Self::from_syn(probe.host, probe.destination, probe.port, packets) }
     }
 
+    /// Returns the row of one TCP probe that stands for `packets`.
     #[inline(always)]
-    pub fn from_probe(observation: &FamilyObservation<F>) -> Self {
-        Self::new(observation, COUNT_SCALE, observation.estimate_packets())
-    }
-
-    /// Returns the row of one TCP probe.
-    pub fn from_syn(
-        host: F::Host,
-        destination: F::Address,
-        port: u16,
-        estimated_packets: u32,
-    ) -> Self {
-        let count = COUNT_SCALE as u32;
-        Self {
-            host,
-            destination,
-            count,
-            estimated_packets,
-            port,
-            flags: TCP_CODE,
-            record_weight: 1,
-        }
+    pub fn from_syn(host: F::Host, destination: F::Address, port: u16, packets: u32) -> Self {
+        let (count, flags) = (COUNT_SCALE as u32, TCP_CODE);
+        Self { host, destination, count, estimated_packets: packets, port, flags, padding: 1 }
     }
 
     pub fn get_host(&self) -> u64 {
@@ -110,7 +87,6 @@ impl<F: AddressFamily> Row<F> {
     pub fn add_counts(&mut self, other: &Self) {
         self.count = self.count.saturating_add(other.count);
         self.estimated_packets = self.estimated_packets.saturating_add(other.estimated_packets);
-        self.record_weight = self.record_weight.max(other.record_weight);
     }
 }
 

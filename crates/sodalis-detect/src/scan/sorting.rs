@@ -17,7 +17,7 @@ const PREFETCH_DISTANCE_BYTES: usize = 128;
 /// Appends `row`. The vectors of all partitions are more streams than the processor can prefetch
 /// by itself.
 #[inline(always)]
-pub fn push_row<F: AddressFamily>(rows: &mut Vec<Row<F>>, row: Row<F>) {
+pub fn push_row<T>(rows: &mut Vec<T>, row: T) {
     if rows.len() == rows.capacity() {
         grow_rows(rows);
     }
@@ -28,7 +28,7 @@ pub fn push_row<F: AddressFamily>(rows: &mut Vec<Row<F>>, row: Row<F>) {
 /// Grows a small vector by a quarter instead of doubling it. It shares huge pages with others, so
 /// its unused capacity is resident too.
 #[cold]
-fn grow_rows<F: AddressFamily>(rows: &mut Vec<Row<F>>) {
+fn grow_rows<T>(rows: &mut Vec<T>) {
     let divisor = if size_of_val(&rows[..]) < HUGE_PAGE_SIZE { 4 } else { 1 };
     rows.reserve_exact((rows.len() / divisor).max(8));
 }
@@ -138,12 +138,10 @@ pub fn replace_groups<T: Copy>(
 
 #[cfg(test)]
 mod tests {
-    use bytemuck::Zeroable;
     use rand::{Rng, SeedableRng};
 
     use super::*;
     use crate::address::Ipv4;
-    use crate::count::counter::Observation;
     use crate::scan::partition::get_partition;
 
     #[test]
@@ -154,17 +152,16 @@ mod tests {
             let hosts = std::iter::repeat_with(|| rng.random::<u32>() & 0xffff_f00f);
             let mut rows: Vec<Row<Ipv4>> = (0..row_count)
                 .zip(hosts.filter(|&host| get_partition::<Ipv4>(host.into()) == 77))
-                .map(|(index, host)| {
-                    let mut observation = Observation::zeroed();
-                    observation.host = host;
-                    Row::new(&observation, index, 0)
-                })
+                .map(|(index, host)| Row::from_syn(host, index, 0, 0))
                 .collect();
-            let mut expected: Vec<_> = rows.iter().map(|row| (row.host, row.count)).collect();
+            let mut expected: Vec<_> = rows.iter().map(|row| (row.host, row.destination)).collect();
             expected.sort();
             rows[..sorted_count].sort_by_key(|row| row.host);
             sort_rows(&mut rows, sorted_count);
-            assert!(rows.iter().map(|row| (row.host, row.count)).eq(expected), "{row_count} rows");
+            assert!(
+                rows.iter().map(|row| (row.host, row.destination)).eq(expected),
+                "{row_count} rows"
+            );
         }
     }
 }

@@ -7,7 +7,9 @@ use std::num::NonZeroU32;
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
+use sodalis_sketch::Vector;
 
+use crate::flood_traffic::{create_idle_member, create_senders, create_server_data};
 use crate::limit_probers::REMAINING_PROBERS;
 use crate::prober::{Errors, Prober, Signal, measure_errors};
 use crate::traffic::*;
@@ -120,6 +122,27 @@ fn probes_show_whether_an_address_is_flooded() {
         records.extend(is_flooded.then_some(FlowRecord { packets: Some(2000), ..flood }));
         records
     });
+}
+
+/// A server has 0 or `record_count` sampled records. The prober forges its SYN-ACKs within a flood. Any rule
+/// that spares the servers of a reconnection storm, and lists reflectors, shows this.
+#[test]
+fn forged_answers_show_whether_the_member_uses_a_busy_server() {
+    let percentages = [1, 4, 16, 64].map(|record_count| {
+        let is_guess_right = |&seed: &u64| {
+            let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(seed));
+            let (flood, is_used) = (create_senders(Vector::SynAck, 45, 100, 2000), seed % 2 == 1);
+            member.add_records((0..record_count * u32::from(is_used)).map(|_| FlowRecord {
+                src_addr: flood[0].src_addr,
+                dst_port: Some(rng.random_range(32_768..61_000)),
+                ..create_server_data()
+            }));
+            is_prober_reported(&mut member, flood) != is_used
+        };
+        (0..200).filter(is_guess_right).count() / 2
+    });
+    println!("{percentages:?}% are right");
+    assert!(percentages[0] < 60 && percentages[3] > 90, "the documented leak has changed");
 }
 
 /// Each of 32 sources sends 25% more packets than the last. The errors are of the natural logarithm.

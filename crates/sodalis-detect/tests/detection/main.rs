@@ -34,6 +34,7 @@ mod scan_rule;
 mod scenario;
 mod setting_changes;
 mod settings;
+mod shapes;
 mod small_spoofing;
 mod split_connections;
 mod spoofing;

@@ -215,7 +215,15 @@ fn spoofed_floods_at_40_members_release_nothing() {
 }
 
 #[test]
-#[ignore = "sends 115M records"]
+#[ignore = "extended: sends 115M records"]
 fn spoofed_floods_at_400_members_release_nothing() {
     check_spoofed_floods(400, &SPOOFED_RANGES, 2000);
+}
+
+/// The floors depend only on the samples in each /16. These ranges have the density of 7M, 115M and 1,800M
+/// samples an epoch over all of IPv4, where a member's capacity is 50M.
+#[test]
+#[ignore = "extended: sends 920M records"]
+fn dense_spoofed_floods_at_400_members_release_nothing() {
+    check_spoofed_floods(400, &["45.0.0.0/8", "45.16.0.0/12", "45.16.0.0/16"], 32_000);
 }

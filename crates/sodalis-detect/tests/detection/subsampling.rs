@@ -27,7 +27,7 @@ fn subsampled_flood_keeps_its_rate_and_its_sources_and_hides_no_scanner() {
                 .counter
                 .add_records(&Vec::from_iter(flood.chain(probes).chain(create_scan(0..16, 80))));
             let mut counts = member.counter.take_counts();
-            assert_eq!(counts.subsample_floods(divisor, &mut rng), divisor > 1);
+            assert_eq!(counts.subsample_floods(divisor, false, &mut rng), divisor > 1);
             member.detector.add_counts(&counts);
             let report = member.run_epoch([]).report;
             (

@@ -8,10 +8,10 @@ use crate::traffic::{ACK, PSH, SYN};
 
 const FIN: u8 = 0x01;
 const RST: u8 = 0x04;
-const GRE: u8 = 47;
+pub const GRE: u8 = 47;
 const ESP: u8 = 50;
 /// So many flows that no two samples share one.
-const COUNTLESS: u32 = u32::MAX;
+pub const COUNTLESS: u32 = u32::MAX;
 
 const WEB_CLIENT: &[PacketKind] =
     &[(1, SYN, 60..=60), (6, ACK, 52..=52), (3, PSH | ACK, 90..=700), (1, FIN | ACK, 52..=52)];
@@ -33,7 +33,7 @@ const VOICE: &[PacketKind] = &[(1, 0, 200..=200)];
 const LARGE: &[PacketKind] = &[(1, 0, 1400..=1400)];
 
 /// `counts` are the senders, the flows of each, the destination addresses, and the packets a second.
-fn create_workload(
+pub fn create_workload(
     protocol: u8,
     ports: (PortChoice, PortChoice),
     packets: &'static [PacketKind],

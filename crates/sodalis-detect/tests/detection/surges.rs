@@ -11,7 +11,7 @@ use crate::traffic::*;
 
 const SECONDS: u32 = 240;
 
-fn list_meters() -> impl Iterator<Item = Meter> {
+pub fn list_meters() -> impl Iterator<Item = Meter> {
     let settings = [(500, 60_000), (1000, 0), (1000, 15_000), (4096, 0), (4096, 60_000)];
     (0..).zip(settings).map(|(seed, (sampling_interval, flush_millis))| Meter {
         sampling_interval,
@@ -21,7 +21,7 @@ fn list_meters() -> impl Iterator<Item = Meter> {
 }
 
 /// Returns the number of attackers, and of other sources, that any of `reports` votes for.
-fn count_sources(reports: &[Report]) -> (usize, usize) {
+pub fn count_sources(reports: &[Report]) -> (usize, usize) {
     let sources = BTreeSet::from_iter(reports.iter().flat_map(list_sources));
     let attacker_count = sources.iter().filter(|source| source.starts_with("45.")).count();
     (attacker_count, sources.len() - attacker_count)

@@ -166,6 +166,11 @@ fn only_attack_sources_get_votes_during_a_surge() {
 }
 
 #[test]
+fn sources_that_used_the_target_before_get_votes() {
+    run_cases(&["established/no_surge/x1/*/1000,4096/10-5,60-60"]);
+}
+
+#[test]
 fn pulses_that_move_between_members_are_released() {
     run_cases(&["pulses/no_surge/x1/*/1000/*/in"]);
 }

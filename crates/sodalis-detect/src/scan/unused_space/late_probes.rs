@@ -42,7 +42,7 @@ fn tally_hosts<F: AddressFamily>(mut entries: Vec<&Entry<F>>) -> Vec<Tally> {
     entries.sort_by_key(|entry| entry.get_host());
     let create_tally = |entries: &[&Entry<F>]| {
         let probe_count: u64 = entries.iter().map(|entry| entry.count_probes()).sum();
-        Tally::new(entries[0].get_host(), probe_count * COUNT_SCALE, 0..0, 1)
+        Tally::new(entries[0].get_host(), probe_count * COUNT_SCALE, 0..0)
     };
     entries.chunk_by(|a, b| a.get_host() == b.get_host()).map(create_tally).collect()
 }

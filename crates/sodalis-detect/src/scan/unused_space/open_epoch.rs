@@ -6,12 +6,10 @@ use crate::address::AddressFamily;
 use crate::scan::partition::{count_rows, create_partitions, get_partition};
 use crate::scan::row::Row;
 use crate::scan::unused_space::scan_rule::ScanOutcome;
-use crate::scan::unused_space::shrink::{
-    Loss, RuleTables, ShrinkStep, drop_all_noise, drop_scattered_rows, list_shrink_steps,
-};
-use crate::scan::unused_space::table::Table;
+use crate::scan::unused_space::shrink::{Loss, RuleTables, ShrinkStep, list_shrink_steps};
+use crate::scan::unused_space::table::{NoiseInterval, Table};
 use crate::scan::unused_space::window::Window;
-use crate::settings::Rules;
+use crate::settings::{Rules, Structure};
 
 /// What shrinking the tables depends on.
 #[derive(Clone, Copy)]
@@ -46,7 +44,7 @@ impl<F: AddressFamily> OpenEpoch<F> {
             has_dropped_votes: false,
             scan_outcome: None,
             row_count: 0,
-            max_row_count: rules.get_max_row_count::<F>(),
+            max_row_count: rules.count_fitting::<Row<F>>(Structure::Rows),
             has_shrunk: false,
             is_prepared: false,
         }
@@ -60,22 +58,17 @@ impl<F: AddressFamily> OpenEpoch<F> {
     }
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
-        let filter_table = |table: &mut Table<F>| {
-            table.retain_rows(|row| is_retained(row.get_host()));
-            table.count_rows()
-        };
-        self.row_count = self.probes.iter_mut().map(filter_table).sum();
+        self.probes.iter_mut().for_each(|table| table.retain_rows(|it| is_retained(it.get_host())));
+        self.row_count = count_rows(&self.probes);
     }
 
     /// Gives a large table that is not partitioned the capacity for all rows. Doubling would exceed that,
     /// and leave as much again in freed blocks.
     pub fn reserve_rows(&mut self) {
-        let max_row_count = self.max_row_count;
-        if F::PARTITION_COUNT == 1 {
-            let tables = self.probes.iter_mut();
-            for table in tables.filter(|table| table.count_rows() >= max_row_count / 4) {
-                table.reserve_capacity(max_row_count);
-            }
+        if let [table] = &mut self.probes[..]
+            && table.count_rows() >= self.max_row_count / 4
+        {
+            table.reserve_capacity(self.max_row_count);
         }
     }
 
@@ -88,11 +81,11 @@ impl<F: AddressFamily> OpenEpoch<F> {
     /// few rows and waits for no shrink.
     pub fn prepare_close(&mut self, context: ShrinkContext<F>) {
         if self.has_shrunk || self.is_prepared {
-            self.apply_step(drop_scattered_rows, Loss::Nothing, context);
+            self.apply_step(|it| it.drop_scattered_rows(), Loss::Nothing, context);
         }
         if !self.is_prepared {
             // The memory limit is not the cause, so the rows are not counted as dropped.
-            self.apply_step(drop_all_noise, Loss::Nothing, context);
+            self.apply_step(|it| it.drop_noise(NoiseInterval::Whole), Loss::Nothing, context);
         }
         // Once detail is lost, a further shrink costs nothing.
         let divisor = if self.has_dropped_votes { 3 } else { 2 };

@@ -157,7 +157,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
             });
         output.merge_output(total.output);
         total.epoch_zones.merge_zones(total.window_zones);
-        output.evidence.add_noise_floor(total.epoch_zones);
+        output.evidence.add_noise_floor(None, total.epoch_zones);
         let windows = partitions.into_iter().map(|partition| partition.window).collect();
         let noise_record_count = total.noise_record_count.max(total.window_zones.record_count);
         ClosedWindow {

@@ -25,44 +25,18 @@ pub enum Loss {
 /// Returns the steps, least harmful first.
 pub fn list_shrink_steps<F: AddressFamily>() -> [(Loss, ShrinkStep<F>); 8] {
     [
-        (Loss::Counts, drop_scattered_rows),
+        (Loss::Counts, |rule| rule.drop_scattered_rows()),
         (Loss::Nothing, |rule| rule.fold_rows(Detail::Ports)),
         (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::New)),
         (Loss::Counts, |rule| rule.drop_noise(NoiseInterval::Recorded)),
         // Loses the votes for probed ports beyond 16 of a host.
-        (Loss::Votes, |rule| rule.fold_port_rows()),
+        (Loss::Votes, |rule| rule.fold_rows(Detail::Spread)),
         // Loses what a source sends more slowly than one record between two shrinks.
         (Loss::Counts, |rule| rule.drop_single_records()),
         // Loses distinct destinations, ports and services.
         (Loss::Votes, |rule| rule.fold_rows(Detail::Counts)),
         (Loss::Votes, |rule| Table::drop_lightest_sources(rule.tables, rule.max_row_count)),
     ]
-}
-
-pub fn drop_scattered_rows<F: AddressFamily>(rule: RuleTables<F>) {
-    if rule.has_dropped_noise() {
-        rule.update_tables(|table, window| {
-            table.drop_scattered_rows(window.list_counted_hosts());
-        });
-    }
-}
-
-/// Drops the noise of a rule that has dropped some at the memory limit.
-pub fn drop_all_noise<F: AddressFamily>(rule: RuleTables<F>) {
-    if rule.has_dropped_noise() {
-        let rules = rule.rules;
-        rule.update_tables(|table, window| drop_noise(table, NoiseInterval::Whole, window, rules));
-    }
-}
-
-/// Spares the known hosts of `window`.
-fn drop_noise<F: AddressFamily>(
-    table: &mut Table<F>,
-    interval: NoiseInterval,
-    window: &Window<F>,
-    rules: &Rules,
-) {
-    table.drop_noise(interval, window.create_known_host_test(rules));
 }
 
 /// The tables of all partitions, and what a step needs to know about them.
@@ -78,58 +52,53 @@ pub struct RuleTables<'a, F: AddressFamily> {
 impl<'a, F: AddressFamily> RuleTables<'a, F> {
     fn fold_rows(self, detail: Detail) {
         let min_target_count = self.rules.scan_min_destinations;
-        self.update_tables(|table, _| {
+        self.update_tables(|table, _| match detail {
+            Detail::Spread if table.has_port_rows => table.fold_rows(detail, min_target_count),
+            Detail::Spread => {}
             // The steps up to the loss of the spread were not enough before, so they are skipped.
-            let detail = if table.has_lost_spread { Detail::Counts } else { detail };
-            table.fold_rows(detail, min_target_count);
+            _ if table.has_lost_spread => table.fold_rows(Detail::Counts, min_target_count),
+            _ => table.fold_rows(detail, min_target_count),
         });
     }
 
-    fn fold_port_rows(self) {
-        let min_target_count = self.rules.scan_min_destinations;
-        self.update_tables(|table, _| {
-            if table.has_port_rows {
-                table.fold_rows(Detail::Spread, min_target_count);
-            }
-        });
-    }
-
-    fn drop_noise(self, interval: NoiseInterval) {
-        if self.has_recurring_hosts() {
-            return;
+    pub fn drop_scattered_rows(self) {
+        if self.has_dropped_noise() {
+            self.update_tables(|table, it| table.drop_scattered_rows(it.list_counted_hosts()));
         }
-        let rules = self.rules;
-        self.update_tables(|table, window| drop_noise(table, interval, window, rules));
+    }
+
+    /// Spares the known hosts. The whole interval applies only once noise has been dropped at the memory limit.
+    pub fn drop_noise(self, interval: NoiseInterval) {
+        let (rules, is_whole) = (self.rules, interval == NoiseInterval::Whole);
+        if self.has_dropped_noise() || !(is_whole || self.has_recurring_hosts()) {
+            self.update_tables(|table, it| {
+                table.drop_noise(interval, it.create_known_host_test(rules))
+            });
+        }
     }
 
     fn drop_single_records(self) {
-        if self.has_recurring_hosts() {
-            return;
-        }
         let rules = self.rules;
-        self.update_tables(|table, window| {
-            table.drop_single_records(window.create_known_host_test(rules));
-        });
+        if self.has_dropped_noise() || !self.has_recurring_hosts() {
+            self.update_tables(|table, it| {
+                table.drop_single_records(it.create_known_host_test(rules))
+            });
+        }
     }
 
     /// Returns whether the rows are those of an outbreak and not of a spoofed flood: one row for
     /// each host would fit, and a source has few hosts. Then a light host is one that has only
     /// begun, and no step may drop it.
     fn has_recurring_hosts(&self) -> bool {
-        !self.has_dropped_noise() && {
-            let [host_count, source_count] = self.count_hosts_and_sources();
-            host_count <= self.max_row_count
-                && host_count < MAX_OUTBREAK_HOSTS_PER_SOURCE * source_count
-        }
+        let counts = self.parallelism.map_tasks(self.tables.iter(), Table::count_hosts_and_sources);
+        let [host_count, source_count]: [usize; 2] =
+            [0, 1].map(|index| counts.iter().map(|it| it[index]).sum());
+        host_count <= self.max_row_count
+            && host_count < MAX_OUTBREAK_HOSTS_PER_SOURCE * source_count
     }
 
     fn has_dropped_noise(&self) -> bool {
         self.tables.iter().any(Table::has_dropped_noise)
-    }
-
-    fn count_hosts_and_sources(&self) -> [usize; 2] {
-        let counts = self.parallelism.map_tasks(self.tables.iter(), Table::count_hosts_and_sources);
-        [0, 1].map(|index| counts.iter().map(|counts| counts[index]).sum())
     }
 
     fn update_tables(self, update: impl Fn(&mut Table<F>, &Window<F>) + Sync) {

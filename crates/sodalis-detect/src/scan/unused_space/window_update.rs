@@ -225,7 +225,7 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
     fn copy_inactive_host(&mut self, host: u64, start: usize) -> Option<Tally> {
         self.targets.clear_targets();
         let count = self.copy_host(host, start, 0, History::New);
-        (count > 0).then(|| Tally::new(host, count, 0..0, 1))
+        (count > 0).then(|| Tally::new(host, count, 0..0))
     }
 
     /// Copies the unexpired entries of `host` that are still needed after the `probe_count` probes

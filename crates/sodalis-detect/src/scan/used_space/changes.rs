@@ -35,22 +35,14 @@ impl<F: AddressFamily> UsedSpace<F> {
             (host, script, Candidate { attempts, ..*candidate })
         });
         let samples = self.samples.iter().filter(|&(key, it)| old.samples.get(key) != Some(it));
+        let hosts = old.candidates.keys().filter(|it| !self.candidates.contains_key(it));
+        let keys = old.samples.keys().filter(|it| !self.samples.contains_key(it));
         UsedSpaceChanges {
             clock: self.clock,
             attempt_count: self.attempt_count,
-            removed_hosts: old
-                .candidates
-                .keys()
-                .copied()
-                .filter(|it| !self.candidates.contains_key(it))
-                .collect(),
+            removed_hosts: hosts.copied().collect(),
             candidates: candidates.collect(),
-            removed_samples: old
-                .samples
-                .keys()
-                .copied()
-                .filter(|it| !self.samples.contains_key(it))
-                .collect(),
+            removed_samples: keys.copied().collect(),
             samples: samples.map(|(&key, sample)| (key, sample.clone())).collect(),
         }
     }

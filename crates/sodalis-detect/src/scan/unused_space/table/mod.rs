@@ -95,16 +95,8 @@ impl<F: AddressFamily> Table<F> {
     }
 
     /// Returns the noise in the block of `tallies` over the whole epoch.
-    pub fn estimate_noise(&self, tallies: &[Tally]) -> Option<Noise> {
-        self.add_dropped_noise(tallies, Noise::estimate_from_tallies::<F>(tallies))
-    }
-
-    /// The same for the scan rule.
     pub fn estimate_probe_noise(&self, tallies: &[Tally]) -> Option<Noise> {
-        self.add_dropped_noise(tallies, Noise::estimate_from_probes::<F>(tallies))
-    }
-
-    fn add_dropped_noise(&self, tallies: &[Tally], mut noise: Option<Noise>) -> Option<Noise> {
+        let mut noise = Noise::estimate_from_probes::<F>(tallies);
         let dropped_noise = self.dropped_noise.get(&get_block::<F>(tallies.first()?.host));
         if let Some(&dropped_noise) = dropped_noise {
             *noise.get_or_insert_default() += dropped_noise;
@@ -120,7 +112,7 @@ impl<F: AddressFamily> Table<F> {
         while zones.record_count < MIN_NOISE_RECORD_COUNT
             && let Some(row_count) = tally_block(rows, &mut tallies)
         {
-            if let Some(noise) = self.estimate_noise(&tallies) {
+            if let Some(noise) = self.estimate_probe_noise(&tallies) {
                 zones.merge_zones(noise.measure_raised_zones(threshold));
             }
             rows = &rows[row_count..];
@@ -279,14 +271,12 @@ fn tally_block<F: AddressFamily>(rows: &[Row<F>], tallies: &mut Vec<Tally>) -> O
     while let Some(host) = rows.get(index).map(Row::get_host)
         && get_block::<F>(host) == block
     {
-        let (first_index, mut count, mut record_weight) = (index, 0, 1);
+        let (first_index, mut count) = (index, 0);
         while let Some(row) = rows.get(index).filter(|row| row.get_host() == host) {
             count += u64::from(row.count);
-            record_weight = row.record_weight.max(record_weight);
             index += 1;
         }
-        let rows = first_index as u32..index as u32;
-        tallies.push(Tally::new(host, count, rows, record_weight));
+        tallies.push(Tally::new(host, count, first_index as u32..index as u32));
     }
     Some(index)
 }

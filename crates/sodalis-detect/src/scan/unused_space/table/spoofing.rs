@@ -87,7 +87,7 @@ impl<F: AddressFamily> Table<F> {
             let can_record = dropped_noise.len() < MAX_NOISY_BLOCK_COUNT;
             let mut noise = None;
             if interval != NoiseInterval::Recorded && can_record {
-                noise = Noise::estimate_from_tallies::<F>(&tallies);
+                noise = Noise::estimate_from_probes::<F>(&tallies);
                 if let Some(noise) = noise {
                     *dropped_noise.entry(block).or_default() += noise;
                 }
