@@ -46,13 +46,23 @@ impl UploadProgress {
         self.spare_upload_time = Some(self.spare_upload_time.map_or(time, |known| known.min(time)));
     }
 
-    pub(super) fn find_spare_upload_time(&self) -> Option<Instant> {
-        self.spare_upload_time.filter(|_| self.certificate.is_none())
+    pub(super) fn find_spare_upload_time(&self, is_urgent: bool) -> Option<Instant> {
+        is_urgent
+            .then(Instant::now)
+            .or(self.spare_upload_time)
+            .filter(|_| self.certificate.is_none())
     }
 
     /// Returns whether `group` has accepted the submission, or has confirmed its certificate.
     pub fn has_confirmation(&self, group: GroupId) -> bool {
         self.acceptances.contains_key(&group) || self.certified_groups.contains(&group)
+    }
+
+    /// Returns whether a triple has committed the certificate, or has given its final answer. A group
+    /// that then lacks the shares can fetch them from the others.
+    pub fn is_delivered(&self) -> bool {
+        let groups = self.certified_groups.iter().chain(&*self.finished_groups);
+        groups.copied().collect::<GroupSet>().list_triples().next().is_some()
     }
 
     /// Returns whether an upload to `groups` can achieve nothing more before the manifest is decided.
