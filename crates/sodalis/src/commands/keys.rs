@@ -47,7 +47,7 @@ enum Action {
         #[arg(long)]
         collector: bool,
     },
-    /// Print this party's values as `consortium compare` shows them to those who confirm them
+    /// Print this party's values as `consortium review` shows them to those who confirm them
     #[command(visible_alias = "show", alias = "fingerprints")]
     Fingerprint {
         /// The installed history, whose newest fingerprint is printed too if it exists

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use sodalis_collector::store_approvals;
 use sodalis_host::{IfExists, parse_file, read_toml_file, write_private_file};
+use sodalis_ledger::read_keyring;
 use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Digest, Party};
 
@@ -222,12 +223,16 @@ fn install_history(
         installed_version <= latest.version,
         "the later version {installed_version} is installed"
     );
-    let own = keys.read_public_file()?;
+    let (mut own, keyring) = (keys.read_public_file()?, read_keyring(&keys.0)?);
     // A group checks its keys when it signs. A member checks each version that is not superseded.
     if matches!(own.party, Party::Member(_)) {
         let versions =
             approved.list_versions_from(approved.get_epoch_at(sodalis_host::get_unix_millis()));
         for version in versions.filter(|version| version.version > installed_version) {
+            // The public file names only the newest of the member's signing keys.
+            let key =
+                version.find_signing_key(&own.party).filter(|&it| keyring.find_key(it).is_some());
+            own.signing_key = key.unwrap_or(own.signing_key);
             check_own_keys(version, installed, &own)?;
         }
     }

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use sodalis_host::{parse_file, read_toml_file};
-use sodalis_protocol::config::{Proposal, SubmitProposal};
+use sodalis_ledger::read_keyring;
+use sodalis_net::tls::Credentials;
+use sodalis_protocol::config::{GroupConfiguration, Proposal, SubmitProposal};
 use sodalis_protocol::{Configuration, Consortium, Digest, Party};
 
 use crate::administration::connection::Connection;
@@ -125,7 +127,11 @@ impl Session {
         }
         let mut has_current_signer = false;
         for signature in signatures {
-            has_current_signer |= !signature.add_to_proposal(&mut proposal, parent)?.is_new;
+            let signer = signature.add_to_proposal(&mut proposal, parent)?;
+            has_current_signer |= !signer.is_new;
+            if signer.group == group && signer.is_required && !signer.is_new {
+                check_node_keys(&connection.key_directory, &proposal.configuration.groups[group])?;
+            }
         }
         if has_current_signer && !ignores_approvals {
             check_approvals(connection, &proposal.configuration).await?;
@@ -135,6 +141,19 @@ impl Session {
         print_progress(connection, &request.0).await;
         Ok(())
     }
+}
+
+/// A group whose nodes lack the `proposed` keys drops out when the version starts.
+fn check_node_keys(key_directory: &Path, proposed: &GroupConfiguration) -> anyhow::Result<()> {
+    let credentials = Credentials::load_directory(key_directory)?;
+    ensure!(
+        read_keyring(key_directory)?.find_key(proposed.signing_key).is_some()
+            && proposed.authorities.iter().any(|pem| credentials.is_issued_by(pem)),
+        "{} lacks the proposed signing key, or a certificate from a proposed authority; first run \
+         `sodalis keys issue` for every node",
+        key_directory.display()
+    );
+    Ok(())
 }
 
 async fn check_approvals(connection: &Connection, proposed: &Configuration) -> anyhow::Result<()> {

@@ -119,7 +119,12 @@ impl Deployment {
     /// Replaces every key of group b, and restarts its nodes while only they have the proposal.
     pub(super) fn rotate_keys(&mut self) {
         let operator = self.operators[1];
-        self.guide.try_script(operator.directory, "sodalis keys rotate --operator", &[]).unwrap();
+        self.guide
+            .try_script(operator.directory, "sodalis keys rotate --all --operator", &[])
+            .unwrap();
+        let error =
+            self.guide.try_block(operator.directory, (ROTATE, 1), &[("NODE", "b1")]).unwrap_err();
+        assert!(error.contains("b1/keys lacks the proposed signing key"), "{error}");
         self.run_as_operator(operator, (ROTATE, 0), &[]);
         let proposal = Proposal::from_output(&self.run_as_operator(operator, (ROTATE, 1), &[]));
         for number in 1..=3 {

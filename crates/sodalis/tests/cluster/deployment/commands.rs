@@ -131,6 +131,16 @@ fn operator_signs_neither_a_foreign_key_nor_a_retired_one_for_its_group() {
 }
 
 #[test]
+fn member_installs_a_history_with_an_earlier_signing_key_of_its_own() {
+    let guide = set_up_operators();
+    let script = "sodalis keys rotate; cp keys/public.toml ../second.toml; sodalis keys rotate";
+    guide.try_script("m1", script, &[]).unwrap();
+    agree_on_version(&guide, "../second.toml");
+    let output = guide.try_script("m1", "sodalis keys fingerprint", &[]).unwrap();
+    assert!(output.contains("installed version 2"), "{output}");
+}
+
+#[test]
 fn rotation_gives_each_process_only_the_keys_of_its_role() {
     let guide = set_up_operators();
     for (party, issue_option, expected_files) in [
