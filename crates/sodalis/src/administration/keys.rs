@@ -103,7 +103,10 @@ impl KeyDirectory {
     /// Returns the private key of `public_key`. It is a signing key for a group that has no
     /// `operator_key` yet.
     pub fn find_operator_key(&self, public_key: PublicKey) -> anyhow::Result<SigningKey> {
-        for (_, path) in [self.list_keys("operator")?, self.list_keys("signing")?].concat() {
+        // A test cluster's key has no number.
+        let unnumbered = Some(self.0.join("signing.key")).filter(|path| path.exists());
+        let numbered = [self.list_keys("operator")?, self.list_keys("signing")?].concat();
+        for path in numbered.into_iter().map(|(_, path)| path).chain(unnumbered) {
             let key: SigningKey = parse_private_file(&path, str::parse)?;
             if key.get_public_key() == public_key {
                 return Ok(key);
