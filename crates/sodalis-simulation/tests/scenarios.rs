@@ -94,8 +94,8 @@ fn node_in_each_group_that_misses_a_rotation_fails_no_epoch() {
 }
 
 #[test]
-fn empty_disk_beside_a_refused_version_fails_no_epoch() {
-    check_scenario(Scenario::RefusedVersion, 1);
+fn rival_proposals_and_empty_disks_fail_no_epoch() {
+    check_scenario(Scenario::RivalVersions, 1);
 }
 
 #[test]
@@ -110,6 +110,7 @@ fn healthy_or_partitioned_cluster_meets_its_latency_target() {
         node_count: 3,
         layout_size: Some(LayoutSize::Small),
         epoch_count: 2,
+        link_mbit_per_second: None,
     };
     for condition in [
         Condition::ColdStart,

@@ -69,7 +69,7 @@ pub async fn start_store(
     };
     let store = context.host.run_blocking(load_files).await?;
     router.add_route_with_attachments(&store, |store, _, request, blobs| {
-        store.serve_copy(request, blobs).map_ok(|()| ((), Vec::new()))
+        store.serve_copy(request, blobs).map_ok(|is_stored| (is_stored, Vec::new()))
     });
     router.add_route_with_attachments(&store, |store, caller, request, _| {
         store.serve_fetch(caller, request)
@@ -107,6 +107,7 @@ impl ShareStore {
         blobs: Vec<Bytes>,
         origin: Origin,
     ) -> Result<Arc<CheckedShard>, CallError> {
+        self.context.speed.received_bytes.add_blobs(&blobs);
         let ShardMetadata { epoch, configuration_hash: received, .. } = metadata;
         let (consortium, shares) = (self.context.get_consortium(), self.get_epoch_shares(epoch));
         let expected = shares.configuration_hash;

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
+use crate::{Consortium, Epoch, LedgerTime};
+
+const MIN_WINDOW_EPOCH_COUNT: u64 = 16;
+const MIN_WINDOW_SECONDS: u64 = 160;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +63,12 @@ impl Timing {
         self.epoch_seconds * 1000
     }
 
+    /// Returns the number of epochs from an entry that records a version to that version's first epoch.
+    /// A ledger therefore determines the configuration of this many epochs after its end.
+    pub fn get_window_length(&self) -> u64 {
+        MIN_WINDOW_SECONDS.div_ceil(self.epoch_seconds).max(MIN_WINDOW_EPOCH_COUNT)
+    }
+
     /// Returns the epoch that contains `unix_millis`.
     pub fn get_epoch_at(&self, unix_millis: u64) -> Epoch {
         Epoch(unix_millis / self.get_epoch_millis())
@@ -90,5 +99,18 @@ impl Timing {
             ));
         }
         Ok(())
+    }
+}
+
+impl Consortium {
+    /// Returns the position of a ledger that ends before `next_epoch`, unless the clock is logical.
+    pub fn find_ledger_time(&self, next_epoch: Epoch) -> Option<LedgerTime> {
+        let timing = self.get_configuration(next_epoch).timing;
+        let has_entry = next_epoch > self.get_genesis().next_epoch;
+        (timing.clock == ClockKind::System).then(|| LedgerTime {
+            final_millis: if has_entry { timing.get_start_millis(next_epoch) } else { 0 },
+            next_close_millis: timing.get_close_millis(next_epoch),
+            max_step_millis: timing.vote_deadline_ms,
+        })
     }
 }
