@@ -23,7 +23,10 @@ mod ticks;
 mod waiting;
 
 pub use config::NodeConfig;
-pub use control::{ChangeNodes, FoundGroup, ListDegradedPaths, SetMaintenance};
+pub use control::{
+    AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ChangeNodes, FoundGroup, ListDegradedPaths,
+    ProposeCheckpoint, SetMaintenance,
+};
 pub use node::{Node, NodeParameters};
 pub use server::run_node;
 

@@ -129,6 +129,7 @@ impl Follower {
             never = self.fetch_missing_bodies() => never,
             never = self.ledger.save_continuously() => never,
             never = self.backfill_periodically() => never,
+            never = self.restore_omitted_results(), if self.member.is_some() => never,
             never = self.restore_lost_results(), if self.member.is_some() => never,
         }
     }

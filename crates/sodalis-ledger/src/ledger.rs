@@ -69,6 +69,8 @@ pub(crate) struct Storage {
     save_request: Notify,
     /// See [`Ledger::request_backfill`].
     pub backfill_request: Notify,
+    /// Is notified whenever the head passes an entry of a checkpoint.
+    pub checkpoint_arrival: Notify,
     /// See [`Ledger::run_job_for_party`].
     party_locks: Mutex<BTreeMap<Party, Arc<tokio::sync::Mutex<()>>>>,
     /// See [`Ledger::get_contradiction`].
@@ -351,6 +353,7 @@ impl Storage {
             write_error: watch::Sender::default(),
             save_request: Notify::new(),
             backfill_request: Notify::new(),
+            checkpoint_arrival: Notify::new(),
             party_locks: Mutex::default(),
             contradiction: Mutex::default(),
             retention_policy: Mutex::new(RetentionPolicy::new(epoch_seconds)),
@@ -580,6 +583,9 @@ impl Storage {
     }
 
     fn publish_entries(&self, entries: &[Entry]) {
+        if entries.iter().any(|entry| entry.checkpoint.is_some()) {
+            self.checkpoint_arrival.notify_one();
+        }
         if let Some(last_entry) = entries.last() {
             *self.contradiction.lock() = None;
             self.publish_head(

@@ -32,7 +32,6 @@ pub use keyring::{FOUNDING_MARKER_FILE, read_keyring};
 pub use ledger::Ledger;
 pub use node_directory::register_group_nodes;
 pub use participant::Participant;
-pub use restore::UPLOAD_WAIT_DURATION;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
 pub use size_limit::{RetentionStatus, SizeLimit};

@@ -3,21 +3,21 @@
 //! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
 //! more than every node uploads the difference.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::quorum::Quorums;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
-use tokio::sync::{Notify, watch};
+use sodalis_protocol::{Epoch, GroupId, Name, Party, PerGroup};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::body_fetcher::has_backlog;
@@ -33,7 +33,9 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 /// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
 /// peer, `GAP_UPLOAD_DELAY`, and the transfer of `MAX_UPLOAD_BYTES`.
-pub const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
+const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
+/// How long after a checkpoint a gateway repeats a failed upload of earlier results.
+const UPLOAD_RETRY_DURATION: Duration = Duration::from_secs(3600);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
 
@@ -42,8 +44,8 @@ const MAX_UPLOAD_BYTES: usize = 1 << 20;
 pub(crate) struct RestoreState {
     /// Whether each group claims to have reached our head, and no poll of it has failed since.
     level_groups: watch::Sender<PerGroup<bool>>,
-    /// See [`Ledger::wait_for_lost_results`].
-    loss_detection: Notify,
+    /// See [`Ledger::list_gateway_epochs`].
+    pub gateway_epochs: Mutex<BTreeMap<Name, Epoch>>,
     pub lost_versions: LostVersions,
 }
 
@@ -92,15 +94,9 @@ impl Ledger {
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
     }
 
-    /// Returns whether this ledger has a last entry that no group is known to have.
-    pub fn is_last_entry_unconfirmed(&self) -> bool {
-        is_unconfirmed(&self.restore.level_groups.borrow())
-            && self.get_head() != self.storage.consortium.borrow().get_genesis()
-    }
-
-    /// Waits until a gateway finds that every node that answers has a shorter ledger.
-    pub async fn wait_for_lost_results(&self) {
-        self.restore.loss_detection.notified().await;
+    /// Returns the end of each member's ledger, as its gateway's last poll of this node has claimed.
+    pub fn list_gateway_epochs(&self) -> BTreeMap<Name, Epoch> {
+        self.restore.gateway_epochs.lock().clone()
     }
 
     pub(crate) async fn receive_results(
@@ -127,16 +123,11 @@ impl Ledger {
         Ok((self.get_head().next_epoch, Vec::new()))
     }
 
-    /// Waits until this ledger has the entries of every one of `peers` that answers.
+    /// Waits until this ledger has the entries of every one of `peers` that answers, or stops growing.
     pub async fn wait_until_level(&self, client: &Client, peers: &[Peer]) {
         let next_epoch = self.get_head().next_epoch;
         let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
         let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
-        self.wait_for_offered_entries(end_epoch).await;
-    }
-
-    /// Waits until this ledger reaches `end_epoch`, or stops growing. The offer may be false.
-    pub async fn wait_for_offered_entries(&self, end_epoch: Epoch) {
         while let next_epoch = self.get_head().next_epoch
             && next_epoch < end_epoch
             && timeout(UNDELIVERED_OFFER_TIMEOUT, self.wait_for_epoch(next_epoch)).await.is_ok()
@@ -146,35 +137,19 @@ impl Ledger {
 
     /// Waits until this ledger has every entry that a node or a running gateway has.
     pub async fn wait_until_current(&self, client: &Client, list_peers: impl Fn() -> Vec<Peer>) {
-        let genesis = self.storage.consortium.borrow().get_genesis();
-        let groups = self.get_groups();
-        let max_silent_count = groups.len() - Quorums::new(groups).certificate;
         let (mut previous_head, mut progress_time) = (None, Instant::now());
         loop {
             let (head, peers) = (self.get_head(), list_peers());
             let survey =
                 Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
-            let has_answered =
-                |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
-            let silent_groups = BTreeSet::from_iter(
-                peers.iter().filter(|it| !has_answered(it)).map(|it| &it.party),
-            );
-            // A group that has taken a version during the outage would refuse entries under the old keys.
-            let may_lack_key = self.may_lack_group_key() || survey.may_lack_group_key();
-            if may_lack_key && head != genesis && silent_groups.len() > max_silent_count {
-                tracing::warn!(
-                    "this group has lost its log or missed a version, and waits for three groups' ledgers"
-                );
-                previous_head = None;
-            } else if previous_head.replace(head) != Some(head) || self.get_head() != head {
+            if previous_head.replace(head) != Some(head) || self.get_head() != head {
                 progress_time = Instant::now();
             } else if survey.list_offers().is_empty()
                 || progress_time.elapsed() > UNDELIVERED_OFFER_TIMEOUT
             {
                 return;
             }
-            sleep(if previous_head.is_some() { UPLOAD_WAIT_DURATION } else { SEARCH_INTERVAL })
-                .await;
+            sleep(UPLOAD_WAIT_DURATION).await;
         }
     }
 }
@@ -193,6 +168,23 @@ impl Follower {
         }
     }
 
+    /// After each checkpoint, returns what the first uploader and the intact groups did not retain.
+    pub(crate) async fn restore_omitted_results(&self) -> Infallible {
+        loop {
+            self.ledger.storage.checkpoint_arrival.notified().await;
+            let deadline = Instant::now() + UPLOAD_RETRY_DURATION;
+            while Instant::now() < deadline {
+                let peers = self.peers.borrow().clone();
+                if self.ledger.upload_omitted_results(&self.client, &peers).await.is_some() {
+                    break;
+                }
+                sleep(SEARCH_INTERVAL).await;
+            }
+            // Other gateways may have returned results that this one found at no node.
+            self.ledger.request_backfill();
+        }
+    }
+
     /// Uploads to the node with the longest ledger, if two groups answer and no node has reached
     /// `end_epoch`. The other nodes fetch the results from that one.
     async fn restore_until(&self, end_epoch: Epoch) -> Option<()> {
@@ -203,26 +195,16 @@ impl Follower {
             self.ledger.set_group_level(group, true);
             return None;
         }
-        self.ledger.restore.loss_detection.notify_one();
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
             let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
-            let upload = async |peer: &Peer, next_epoch| {
-                let request = RestoreResults { next_epoch, entries: entries.clone() };
-                let (client, bodies) = (&self.client, bodies.clone());
-                client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT).await.ok()
-            };
-            let has_gap = entries.first()?.epoch > next_epoch;
-            if has_gap {
+            if entries.first()?.epoch > next_epoch {
                 sleep(GAP_UPLOAD_DELAY).await;
             }
-            let (new_end, _) = upload(peer, next_epoch).await.filter(|it| it.0 > next_epoch)?;
-            if has_gap {
-                // The other nodes would pass the gap only after a timeout.
-                let others = survey.list_ledger_ends().filter(|(_, other)| *other != peer);
-                let uploads = others.map(|(other_end, other)| upload(other, other_end));
-                join_all(uploads).await;
-            }
+            let request = RestoreResults { next_epoch, entries };
+            let upload =
+                self.client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT);
+            let (new_end, _) = upload.await.ok().filter(|it| it.0 > next_epoch)?;
             tracing::warn!("the groups had lost the epochs from {next_epoch} until {new_end}");
             next_epoch = new_end;
         }
@@ -248,7 +230,7 @@ impl Ledger {
 
     /// Uploads the earlier entries and bodies that one of `peers` has found at no node. Returns `Some`
     /// once that peer has all that this ledger has. The other nodes backfill from it.
-    pub async fn upload_omitted_results(&self, client: &Client, peers: &[Peer]) -> Option<()> {
+    async fn upload_omitted_results(&self, client: &Client, peers: &[Peer]) -> Option<()> {
         let end_epoch = self.get_head().next_epoch;
         let request = GetOmissions { end_epoch };
         let query =

@@ -169,6 +169,9 @@ async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> R
     let duration = Duration::from_millis(request.wait_millis).min(MAX_ENTRY_POLL_DURATION);
     // A node normally has the body from its own group.
     let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();
+    if let (Party::Member(member), true) = (caller.party, is_gateway_poll) {
+        ledger.restore.gateway_epochs.lock().insert(member, request.first_epoch);
+    }
     let mut remaining_bytes = if is_gateway_poll { compute_attachment_limit(&ledger) } else { 0 };
     let entries = match timeout(duration, ledger.wait_for_epoch(request.first_epoch)).await {
         Ok(()) => ledger.read_entries(request.first_epoch, MAX_ENTRY_COUNT).await,

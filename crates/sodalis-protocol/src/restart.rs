@@ -13,7 +13,7 @@ use crate::{Consortium, Epoch, GroupSet};
 pub const MAX_CONFIRMED_SKEW_MILLIS: u64 = 1_000;
 /// The fence covers the epochs that close within this time after the restart. That allows for a
 /// clock that was ahead before the restart, and for a confirmed time that is behind.
-const FENCE_MARGIN_MILLIS: u64 = 3_000;
+pub(crate) const FENCE_MARGIN_MILLIS: u64 = 3_000;
 
 /// A part of the replicated state of a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! Groups that lose their Raft logs, and start from a backup of the ledger or from nothing.
 
+#[path = "restore/founding.rs"]
+mod founding;
 #[path = "restore/four_groups.rs"]
 mod four_groups;
 #[path = "restore/learners.rs"]
@@ -11,8 +13,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use sodalis_aggregator::{FoundGroup, ProposeCheckpoint};
 use sodalis_host::{Disk, write_durably};
-use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
+use sodalis_ledger::{GetEntries, Ledger, STORED_CONSORTIUM_FILE};
+use sodalis_net::Peer;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
@@ -20,7 +25,7 @@ use sodalis_simulation::cluster::configuration_change::create_changed_consortium
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::world::{Conditions, FileSystem, Machine, World, run_simulation};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 const BODY_DIRECTORY: &str = "ledger/bodies-v1";
@@ -48,6 +53,18 @@ fn write_backup(machine: &Machine, backup: &Backup) {
     backup.iter().for_each(|(path, bytes)| write_durably(&disk, path, &[bytes]).unwrap());
 }
 
+/// Recovers with the operators of groups a, b and c, and with every gateway.
+async fn recover_ledger(cluster: &Cluster) {
+    cluster.recover_ledger(&GroupSet::THREE, ProposeCheckpoint::default()).await;
+}
+
+/// Requires that the groups refuse a checkpoint without the first gateway.
+async fn check_wait_for_first_gateway(cluster: &Cluster) {
+    let attempt = cluster.try_recovery(&GroupSet::THREE, ProposeCheckpoint::default()).await;
+    let error = attempt.expect_err("the groups have accepted a checkpoint").to_string();
+    assert!(error.contains("m01 (not connected)"), "{error}");
+}
+
 /// Restores `groups` and the last gateway from a backup that lacks `missing_count` final epochs.
 /// Every gateway must then show the same results, and new ones.
 fn check_restore(groups: &[GroupId], missing_count: u64, disk_delay: Duration) {
@@ -67,7 +84,8 @@ fn check_restore(groups: &[GroupId], missing_count: u64, disk_delay: Duration) {
             machine.conditions.send_modify(|conditions| conditions.disk_delay = disk_delay);
             machine.start_process();
         }
-        let last_epoch = cluster.get_current_epoch() + 4;
+        recover_ledger(&cluster).await;
+        let last_epoch = cluster.get_current_epoch() + 3;
         cluster.wait_for_result(last_epoch).await;
         for gateway in &cluster.gateways {
             let results = cluster.list_results(gateway);
@@ -136,8 +154,9 @@ fn restored_consortium_changes_no_result_while_its_gateways_are_down() {
         sleep(Duration::from_secs(30)).await;
         nodes.into_iter().for_each(Machine::start_process);
         sleep(Duration::from_secs(30)).await;
+        check_wait_for_first_gateway(&cluster).await;
         cluster.gateways.iter().for_each(Machine::start_process);
-        sleep(Duration::from_secs(10)).await;
+        recover_ledger(&cluster).await;
         cluster.check_promises(FIRST_EPOCH + 6..FIRST_EPOCH + 7).await;
         check_continuation(&cluster, &cluster.gateways[0], &results).await;
     });
@@ -173,11 +192,28 @@ fn restored_consortium_waits_across_restarts_for_the_only_gateway_with_newer_res
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         let expected = restore_without_one_gateway(&cluster, 3).await;
+        check_wait_for_first_gateway(&cluster).await;
         cluster.gateways[0].start_process();
+        recover_ledger(&cluster).await;
         check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
 }
 
+#[test]
+fn operators_continue_without_a_gateway_that_they_name() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        let expected = restore_without_one_gateway(&cluster, 0).await;
+        cluster.exempt_gateway_permanently(&cluster.gateways[0]);
+        let ignored_members = [cluster.gateways[0].identity.name.clone()].into();
+        let request = ProposeCheckpoint { ignored_members, ..Default::default() };
+        cluster.recover_ledger(&GroupSet::THREE, request).await;
+        check_continuation(&cluster, &cluster.gateways[1], &expected).await;
+    });
+}
+
+/// Group c votes to fail published epochs, as a faulty group that claims the newest ledger would.
 #[test]
 fn two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks() {
     run_simulation(0, async |world| {
@@ -198,8 +234,36 @@ fn two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks() {
         }
         nodes.iter().for_each(Machine::start_process);
         sleep(Duration::from_secs(60)).await;
+        check_wait_for_first_gateway(&cluster).await;
         cluster.gateways.iter().for_each(Machine::start_process);
+        recover_ledger(&cluster).await;
         check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+    });
+}
+
+/// Restarts all groups after a minute, while one member claims a ledger that does not exist.
+#[test]
+fn members_false_claim_of_a_longer_ledger_delays_no_result() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
+        nodes.iter().for_each(|node| node.cut_power());
+        sleep(Duration::from_secs(60)).await;
+        nodes.iter().for_each(Machine::start_process);
+        let start_time = Instant::now();
+        let client = cluster.gateways[0].get_process().unwrap().create_client();
+        let send_claims = async |node: &Arc<Machine>| {
+            let address = World::get_address(&node.identity.name);
+            let peer = Peer { party: node.identity.party.clone(), address };
+            let request = GetEntries { first_epoch: FIRST_EPOCH + 5, wait_millis: 1 };
+            while start_time.elapsed() < Duration::from_secs(15) {
+                let _ = client.call_rpc(&peer, &request, Duration::from_millis(100)).await;
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        join_all(nodes.iter().map(send_claims)).await;
+        assert!(cluster.list_results(&cluster.gateways[1]).len() > 2, "the results are delayed");
     });
 }
 
@@ -221,6 +285,7 @@ fn groups_that_are_restored_from_before_a_version_take_it_with_its_results() {
             let nodes = list_nodes(&cluster, groups);
             nodes.iter().for_each(|node| restore_ledger(node, &backup));
             nodes.iter().for_each(Machine::start_process);
+            recover_ledger(&cluster).await;
             check_continuation(&cluster, &cluster.gateways[0], &expected).await;
         });
     }
@@ -249,6 +314,7 @@ fn check_upload(upload_delay: Duration, prepare: impl FnOnce(&Machine)) {
         nodes.iter().for_each(Machine::start_process);
         sleep(upload_delay).await;
         set_paused(false);
+        recover_ledger(&cluster).await;
         check_continuation(&cluster, &cluster.gateways[1], &expected).await;
         cluster.gateways[0].file_system.lock().is_full = false;
         check_refill(&cluster, &backup).await;
@@ -314,7 +380,8 @@ fn two_restored_groups_get_the_results_that_only_the_gateways_retain() {
             write_backup(node, &pruned_backup);
         }
         nodes.iter().for_each(Machine::start_process);
-        sleep(Duration::from_secs(40)).await;
+        recover_ledger(&cluster).await;
+        sleep(Duration::from_secs(20)).await;
         check_refill(&cluster, &backup).await;
     });
 }

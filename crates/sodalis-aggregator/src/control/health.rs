@@ -66,6 +66,11 @@ impl NodeContext {
             )));
         }
         let next_epoch = state.get_head().next_epoch;
+        if state.is_suspended() {
+            return Err(CallError::Unavailable(format!(
+                "`sodalis recovery` has suspended the group, which waits for a checkpoint from epoch {next_epoch} on"
+            )));
+        }
         if !state.get_recovery().is_logged(next_epoch) {
             return Err(CallError::Unavailable(format!(
                 "the group has started without a log, and waits for the other groups to finalize epoch \

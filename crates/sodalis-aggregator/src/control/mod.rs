@@ -13,6 +13,7 @@ mod metrics;
 mod probes;
 mod progress;
 mod readiness;
+mod recovery;
 mod restart;
 mod speed;
 mod speed_rounds;
@@ -31,6 +32,7 @@ pub use administration::{ChangeNodes, ListDegradedPaths, SetMaintenance};
 pub use clock_polls::{GetWallTime, create_confirmed_clock};
 pub use founding::{FoundGroup, found_when_available};
 pub use ledger_sync::PublishEntries;
+pub use recovery::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
 
 use crate::context::NodeContext;
 
@@ -53,6 +55,7 @@ pub fn start_control_plane(
     router.add_route(context, administration::list_degraded_paths);
     router.add_route(context, administration::change_nodes);
     router.add_route(context, founding::receive_founding);
+    recovery::add_routes(context, router);
     router.add_route(context, administration::set_maintenance);
     router.add_route(context, clock_polls::get_wall_time);
     router.add_route(context, group_probes::receive_report);

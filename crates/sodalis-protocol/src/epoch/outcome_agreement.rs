@@ -60,6 +60,7 @@ impl Planner<'_> {
             _ => false,
         };
         epoch >= self.min_outcome_epoch
+            && !self.state.is_suspended()
             && (self.state.get_recovery().is_logged(epoch) || is_awaited())
     }
 

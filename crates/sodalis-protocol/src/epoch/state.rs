@@ -37,7 +37,7 @@ pub struct GroupState {
     pub(super) rosters: PerGroup<Arc<Roster>>,
     pub(super) logical_millis: u64,
     pub(super) fence: Fence,
-    pub(super) recovery: RecoveryState,
+    pub(crate) recovery: RecoveryState,
     pub(super) is_in_maintenance: bool,
 }
 
@@ -136,7 +136,7 @@ impl GroupState {
                 self.fence.apply_record(record);
                 self.recovery.observe_fence(record, &self.fence);
             }
-            Record::Recovery(record) => self.recovery.apply_record(record),
+            Record::Recovery(record) => self.apply_recovery_record(record),
             Record::SetMaintenance(is_in_maintenance) => self.is_in_maintenance = is_in_maintenance,
         }
     }

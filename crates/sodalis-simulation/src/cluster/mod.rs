@@ -10,6 +10,7 @@ pub mod large_groups;
 pub mod machine_conditions;
 mod options;
 mod processes;
+mod recovery;
 mod reports;
 pub mod scenarios;
 pub mod targets;

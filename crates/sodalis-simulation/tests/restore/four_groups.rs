@@ -44,6 +44,36 @@ fn group_that_restarts_with_wrong_clocks_is_fenced_for_exactly_the_closed_epochs
     });
 }
 
+#[test]
+fn each_group_in_turn_rejoins_from_a_backup_or_from_nothing_without_an_operator() {
+    [false, true].into_par_iter().for_each(|has_backup| {
+        check_four_groups(async |cluster| {
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            sleep(Duration::from_secs(1)).await;
+            let backup =
+                if has_backup { back_up_ledger(&cluster.nodes.a[0]) } else { Backup::new() };
+            for (group, offset_millis) in [(A, 5_000), (B, -1_000), (C, 300), (D, 700)] {
+                cluster.sleep_until_offset(offset_millis).await;
+                cluster.nodes[group].iter().for_each(|node| restore_ledger(node, &backup));
+                cluster.nodes[group].iter().for_each(Machine::start_process);
+                cluster.wait_until_unfenced(group).await;
+            }
+            cluster.check_promises(FIRST_EPOCH..cluster.get_current_epoch() + 2).await;
+        });
+    });
+}
+
+#[test]
+fn restored_group_and_a_restarted_one_publish_after_a_checkpoint_while_a_third_is_down() {
+    check_four_groups(async |cluster| {
+        let [expected, _] = signed_entry::restore_beside_stopped_group(cluster, false).await;
+        cluster.recover_ledger(&[A, C, D], ProposeCheckpoint::default()).await;
+        check_continuation(cluster, &cluster.gateways[0], &expected).await;
+        cluster.nodes[B].iter().for_each(Machine::start_process);
+        cluster.wait_for_group(B).await;
+    });
+}
+
 /// Group d misses the last epochs, so its ledger proves nothing even if it has run throughout.
 fn check_restore_without_gateways(restored_groups: &[GroupId]) {
     check_four_groups(async |cluster| {
@@ -66,7 +96,9 @@ fn check_restore_without_gateways(restored_groups: &[GroupId]) {
         pause_group_d(false);
         nodes.iter().for_each(Machine::start_process);
         sleep(Duration::from_secs(30)).await;
+        check_wait_for_first_gateway(cluster).await;
         cluster.gateways.iter().for_each(Machine::start_process);
+        recover_ledger(cluster).await;
         check_continuation(cluster, &cluster.gateways[0], &expected).await;
     });
 }

@@ -1,9 +1,12 @@
 //! An intact group that has signed a result, and has never received the other signatures.
 
+use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint};
+
 use super::*;
 
-/// Blocks the links to group c `lead` before a result is due. Returns whether a gateway still got it.
-fn check_restore_after_link_failure(lead: Duration) -> bool {
+/// Blocks the links to group c `lead` before a result is due. Returns whether a gateway still got it, and
+/// group c did not. With `has_gateways`, the gateways return before the checkpoint.
+fn check_restore_after_link_failure(lead: Duration, has_gateways: bool) -> bool {
     let mut has_result = false;
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -37,6 +40,17 @@ fn check_restore_after_link_failure(lead: Duration) -> bool {
         set_links_blocked(false);
         nodes.iter().for_each(Machine::start_process);
         sleep(Duration::from_secs(40)).await;
+        has_result &=
+            cluster.find_node(&cluster.nodes.c[0]).unwrap().get_ledger().get_head().next_epoch
+                == epoch;
+        let mut request = ProposeCheckpoint::default();
+        for gateway in &cluster.gateways {
+            match has_gateways {
+                true => gateway.start_process(),
+                false => _ = request.ignored_members.insert(gateway.identity.name.clone()),
+            }
+        }
+        cluster.recover_ledger(&GroupSet::THREE, request).await;
         cluster.gateways.iter().for_each(Machine::start_process);
         check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
@@ -44,9 +58,12 @@ fn check_restore_after_link_failure(lead: Duration) -> bool {
 }
 
 #[test]
-fn restored_groups_wait_for_the_gateways_if_the_third_has_signed_a_further_result() {
-    let results = [20, 45].map(Duration::from_millis).map(check_restore_after_link_failure);
-    assert!(results.contains(&true), "no run has published the epoch");
+fn checkpoint_keeps_a_result_that_only_the_gateways_or_the_third_groups_log_have() {
+    for has_gateways in [true, false] {
+        let leads = [20, 45].map(Duration::from_millis);
+        let results = leads.map(|lead| check_restore_after_link_failure(lead, has_gateways));
+        assert!(results.contains(&true), "no run has published the epoch without group c");
+    }
 }
 
 /// Group c's ledger gets the first entry before its replicated state does, as that of a restored group.
@@ -84,9 +101,44 @@ fn single_restored_group_waits_for_no_upload_beside_a_restarted_group() {
     check_missed_first_entry(&[GroupId::B]);
 }
 
+/// The consortium starts after its first close. Group c stops when all groups have voted on the second
+/// epoch, and before the first has failed. The nodes of `restarted_groups` restart when it returns.
+fn check_stop_between_first_two_epochs(restarted_groups: &[GroupId]) {
+    for seed in 0..3 {
+        run_simulation(seed, async |world| {
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            world.list_machines().iter().for_each(|machine| machine.cut_power());
+            sleep(Duration::from_secs(16)).await;
+            world.list_machines().iter().for_each(Machine::start_process);
+            sleep(Duration::from_secs(6)).await;
+            let state = cluster.find_node(&cluster.nodes.c[0]).unwrap().get_state();
+            assert_eq!(state.get_head().next_epoch, FIRST_EPOCH, "seed={seed}");
+            assert!(state.get_open_epochs()[&(FIRST_EPOCH + 1)].supports_result(), "seed={seed}");
+            cluster.nodes.c.iter().for_each(|node| node.kill_process());
+            sleep(Duration::from_secs(5)).await;
+            let restarted_nodes = list_nodes(&cluster, restarted_groups);
+            restarted_nodes.iter().for_each(|node| node.kill_process());
+            restarted_nodes.iter().chain(&cluster.nodes.c).for_each(Machine::start_process);
+            cluster.wait_for_result(FIRST_EPOCH + 3).await;
+            let results = cluster.list_results(&cluster.gateways[0]);
+            let statuses = Vec::from_iter(results.iter().map(|result| result.status));
+            assert_eq!(statuses.len(), 4, "seed={seed}: the ledger has stopped");
+            assert_eq!(statuses[0], Status::Failed, "seed={seed}");
+            assert_ne!(statuses[1], Status::Failed, "seed={seed}");
+            assert_eq!(statuses[3], Status::Published, "seed={seed}");
+        });
+    }
+}
+
+#[test]
+fn new_group_that_misses_the_first_entry_signs_the_result_that_the_others_have_signed() {
+    check_stop_between_first_two_epochs(&[]);
+    check_stop_between_first_two_epochs(&[GroupId::B]);
+}
+
 /// Stops group b, restores group c and restarts group a. Returns the results of the first gateway
 /// before that, and 60 s later. With `has_old_disks`, only group b keeps the last two.
-async fn restore_beside_stopped_group(
+pub async fn restore_beside_stopped_group(
     cluster: &Cluster,
     has_old_disks: bool,
 ) -> [Vec<EpochResult>; 2] {
@@ -120,13 +172,27 @@ fn single_restored_group_waits_for_a_stopped_group_if_the_third_has_old_disks() 
     });
 }
 
-/// A known issue: the running processes see the same as in the previous test.
+/// The operator of group b signs without its nodes.
 #[test]
-#[should_panic(expected = "two groups finalize no epoch")]
 fn single_restored_group_and_a_restarted_one_fail_epochs_without_the_third() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
-        let [expected, results] = restore_beside_stopped_group(&cluster, false).await;
-        assert!(results.len() > expected.len(), "two groups finalize no epoch");
+        let [expected, _] = restore_beside_stopped_group(&cluster, false).await;
+        let groups = [GroupId::A, GroupId::C];
+        let checkpoint = cluster.propose_checkpoint(&groups, Default::default()).await.unwrap();
+        for group in groups {
+            cluster.call_as_operator(group, AcceptCheckpoint(checkpoint.clone())).await.unwrap();
+        }
+        let apply_checkpoint = |signers| {
+            let signatures = cluster.sign_checkpoint(signers, &checkpoint);
+            cluster.call_as_operator(GroupId::A, ApplyCheckpoint(checkpoint.clone(), signatures))
+        };
+        apply_checkpoint(&groups).await.expect_err("two operators have sufficed");
+        apply_checkpoint(&GroupSet::THREE).await.unwrap();
+        cluster.wait_for_result(checkpoint.resume_epoch + 1).await;
+        let last = cluster.list_results(&cluster.gateways[0]).pop().unwrap();
+        assert_eq!((last.epoch, last.status), (checkpoint.resume_epoch + 1, Status::Failed));
+        cluster.nodes.b.iter().for_each(Machine::start_process);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
 }

@@ -3,4 +3,5 @@
 pub mod allowlist;
 pub mod events;
 pub mod records;
+pub mod restore;
 pub mod results;

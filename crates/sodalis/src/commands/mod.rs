@@ -11,6 +11,7 @@ mod explain;
 mod gateway;
 mod group;
 mod keys;
+mod recovery;
 mod sample;
 mod status;
 mod verify;
@@ -52,6 +53,8 @@ pub enum Command {
     Group(group::Arguments),
     /// Save the results and the configuration history
     Backup(backup::Arguments),
+    /// Restore nodes, and resume the ledger after a disaster
+    Recovery(recovery::Arguments),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
     /// Show what one member would report from its flow files, without a cluster
@@ -82,6 +85,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Config(arguments) => config::run_command(arguments),
         Command::Group(arguments) => group::run_command(arguments),
         Command::Backup(arguments) => backup::run_command(arguments),
+        Command::Recovery(arguments) => recovery::run_command(arguments),
         Command::Completions { shell } => {
             let mut command = <crate::CommandLine as clap::CommandFactory>::command();
             let mut script = Vec::new();

@@ -1,0 +1,189 @@
+//! A checkpoint, and the ledger entries that it stands for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::proof::{CheckpointProof, MerkleTree};
+use crate::agreement::{Certificate, Instance, InstanceStatements, Subject, Value};
+use crate::epoch::GroupState;
+use crate::ledger::{ChainHead, Entry, Manifest, Outcome, compute_entry_hash};
+use crate::restart::FENCE_MARGIN_MILLIS;
+use crate::{Consortium, Digest, Epoch, GroupId, GroupSet, Name, Signature};
+
+/// Continues the ledger from `base` until `resume_epoch`. Every epoch without an outcome fails.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    pub base: ChainHead,
+    pub resume_epoch: Epoch,
+    pub outcomes: BTreeMap<Epoch, CertifiedOutcome>,
+    /// The members whose gateways the groups do not wait for.
+    pub ignored_members: BTreeSet<Name>,
+}
+
+/// A decided outcome, of which somebody may have assembled and published the entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedOutcome {
+    /// The `Commit` certificate.
+    pub decision: Certificate,
+    /// The manifest that a result names.
+    pub manifest: Option<Arc<Manifest>>,
+}
+
+/// What a group holds beyond its ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    pub head: ChainHead,
+    pub is_suspended: bool,
+    pub outcomes: BTreeMap<Epoch, CertifiedOutcome>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("group {0} has another ledger, or its operator has not run `sodalis recovery begin`")]
+    NotReady(GroupId),
+    #[error("the resume epoch {0} is in the future, or does not follow the checkpoint's epochs")]
+    ResumeEpoch(Epoch),
+    #[error("the outcome of epoch {0} has no valid certificate")]
+    Certificate(Epoch),
+    #[error(
+        "the checkpoint does not continue this group's ledger, which ends before epoch {0}; wait \
+         until all groups have the same ledger, and propose again"
+    )]
+    Base(Epoch),
+    #[error("this group was restored after the proposal; propose again")]
+    LaterRestore,
+    #[error("the checkpoint lacks this group's outcome of epoch {0}; propose again")]
+    MissingOutcome(Epoch),
+    #[error(
+        "this group has accepted a checkpoint with resume epoch {0}, and this one contradicts it or \
+         ends earlier; complete that one first"
+    )]
+    Rival(Epoch),
+}
+
+impl CertifiedOutcome {
+    fn get_outcome(&self) -> Outcome {
+        match (self.manifest.clone(), self.decision.value.get_body_hash()) {
+            (Some(manifest), Some(body_hash)) => Outcome::Published { manifest, body_hash },
+            (Some(manifest), None) => Outcome::Withheld { manifest },
+            (None, _) => Outcome::Failed,
+        }
+    }
+
+    fn is_valid(&self, epoch: Epoch, consortium: &Consortium) -> bool {
+        let (value, instance) =
+            (self.decision.value, Instance { epoch, subject: Subject::Outcome });
+        let relayed =
+            InstanceStatements { decision: Some(self.decision.clone()), ..Default::default() };
+        !matches!(value, Value::Manifest(_))
+            && value.get_manifest_hash() == self.manifest.as_ref().map(|it| it.compute_hash())
+            && self.decision.signatures.keys().next().is_some_and(|&signer| {
+                relayed.verify_signatures(&Default::default(), signer, instance, consortium).is_ok()
+            })
+    }
+}
+
+impl RecoveryReport {
+    pub fn from_state(state: &GroupState) -> Self {
+        let outcomes = state.get_open_epochs().iter().filter_map(|(&epoch, open)| {
+            let decision = open.outcome_agreement.decision.clone()?;
+            let manifest = decision.value.get_manifest_hash().and(open.find_decided_manifest());
+            Some((epoch, CertifiedOutcome { decision, manifest: manifest.cloned() }))
+        });
+        let (head, is_suspended) = (state.get_head(), state.is_suspended());
+        Self { head, is_suspended, outcomes: outcomes.collect() }
+    }
+}
+
+impl Checkpoint {
+    pub fn new(base: ChainHead) -> Self {
+        let (outcomes, ignored_members) = Default::default();
+        Self { base, resume_epoch: base.next_epoch + 1, outcomes, ignored_members }
+    }
+
+    /// Keeps every certified outcome in `reports`, and covers the epochs for which a group that has started
+    /// by `unix_millis` is fenced. Returns the suspended groups at `base`, which must be three, or all
+    /// that have reported.
+    pub fn add_reports(
+        &mut self,
+        reports: impl IntoIterator<Item = (GroupId, RecoveryReport)>,
+        unix_millis: u64,
+        consortium: &Consortium,
+    ) -> Result<GroupSet, CheckpointError> {
+        let (mut groups, mut ready_groups) = <(GroupSet, GroupSet)>::default();
+        for (group, RecoveryReport { head, is_suspended, mut outcomes }) in reports {
+            groups = groups.with(group);
+            if is_suspended && head == self.base {
+                ready_groups = ready_groups.with(group);
+            }
+            for (epoch, outcome) in outcomes.split_off(&self.base.next_epoch) {
+                if !self.outcomes.contains_key(&epoch) && outcome.is_valid(epoch, consortium) {
+                    self.outcomes.insert(epoch, outcome);
+                    self.resume_epoch = self.resume_epoch.max(epoch + 1);
+                }
+            }
+        }
+        let fence_end_epoch = consortium.get_epoch_at(unix_millis + FENCE_MARGIN_MILLIS);
+        self.resume_epoch = self.resume_epoch.max(fence_end_epoch);
+        let quorum = consortium.get_configuration(self.base.next_epoch).get_quorums().certificate;
+        match groups.into_iter().find(|group| !ready_groups.contains(group)) {
+            Some(group) if ready_groups.len() < quorum => Err(CheckpointError::NotReady(group)),
+            _ => Ok(ready_groups),
+        }
+    }
+
+    /// Checks what needs no group's state. The last epoch must have closed by `unix_millis`.
+    pub fn verify_contents(
+        &self,
+        unix_millis: u64,
+        consortium: &Consortium,
+    ) -> Result<(), CheckpointError> {
+        let epochs = self.base.next_epoch..self.resume_epoch;
+        if epochs.is_empty()
+            || epochs.start < consortium.get_genesis().next_epoch
+            || epochs.end > consortium.get_epoch_at(unix_millis)
+        {
+            return Err(CheckpointError::ResumeEpoch(self.resume_epoch));
+        }
+        self.outcomes.iter().try_for_each(|(&epoch, outcome)| {
+            let is_valid = epochs.contains(&epoch) && outcome.is_valid(epoch, consortium);
+            is_valid.then_some(()).ok_or(CheckpointError::Certificate(epoch))
+        })
+    }
+
+    /// Returns the entries without proofs. Their hashes are those that the groups would have signed.
+    pub fn list_unsigned_entries(&self) -> impl Iterator<Item = Entry> + use<> {
+        let Self { base, resume_epoch, outcomes, .. } = self.clone();
+        (base.next_epoch.0..resume_epoch.0).map(Epoch).scan(base.hash, move |last_hash, epoch| {
+            let outcome = outcomes.get(&epoch).map_or(Outcome::Failed, |it| it.get_outcome());
+            let hash = compute_entry_hash(epoch, *last_hash, &outcome);
+            let previous_hash = std::mem::replace(last_hash, hash);
+            let (signatures, votes, checkpoint) = Default::default();
+            Some(Entry { epoch, previous_hash, outcome, hash, signatures, votes, checkpoint })
+        })
+    }
+
+    /// Returns the entries, which are valid if `signatures` are those of enough operators.
+    pub fn create_entries(
+        &self,
+        signatures: BTreeMap<GroupId, Signature>,
+    ) -> impl Iterator<Item = Entry> + use<> {
+        let tree = MerkleTree::new(self.list_unsigned_entries().map(|it| it.hash).collect());
+        self.list_unsigned_entries().enumerate().map(move |(index, entry)| {
+            let proof = CheckpointProof { replaced_group: None, path: tree.get_path(index) };
+            Entry { signatures: signatures.clone(), checkpoint: Some(proof), ..entry }
+        })
+    }
+
+    /// Returns the hash that the operators sign.
+    pub fn compute_fingerprint(&self, consortium: &Consortium) -> Digest {
+        let mut entries = self.create_entries(BTreeMap::new());
+        let fingerprint = entries
+            .find_map(|it| Some(it.checkpoint?.compute_fingerprint(it.hash, consortium.get_id())));
+        fingerprint.unwrap_or_default()
+    }
+}

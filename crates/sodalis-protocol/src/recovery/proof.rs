@@ -1,0 +1,80 @@
+//! Operators sign the root of a Merkle tree over the hashes of a checkpoint's entries. Each entry has
+//! its path to that root, so it verifies without the others.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Entry, EntryError};
+use crate::{Configuration, Digest, GroupId, Party, SignatureError};
+
+const MAX_PATH_LENGTH: usize = 64;
+
+/// Shows that an entry belongs to the checkpoint that the entry's `signatures` sign.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CheckpointProof {
+    /// The group that the checkpoint hands to a successor.
+    pub replaced_group: Option<GroupId>,
+    /// The siblings on the path from the entry's hash to the root.
+    pub path: Vec<Digest>,
+}
+
+impl CheckpointProof {
+    /// Returns the hash that the operators sign.
+    pub(super) fn compute_fingerprint(&self, entry_hash: Digest, consortium_id: Digest) -> Digest {
+        let root = self.path.iter().fold(entry_hash, |node, &sibling| hash_siblings(node, sibling));
+        Digest::hash_value("sodalis checkpoint v1", &(consortium_id, self.replaced_group, root))
+    }
+
+    /// Checks that three operators of `configuration` have signed `entry`, or both that remain of three.
+    pub(crate) fn verify_entry(
+        &self,
+        entry: &Entry,
+        configuration: &Configuration,
+    ) -> Result<(), EntryError> {
+        let (epoch, status, groups) =
+            (entry.epoch, entry.outcome.get_status(), configuration.get_groups());
+        let signers = self.replaced_group.map_or(groups, |group| groups.without(group));
+        let expected = configuration.get_quorums().certificate.min(signers.len());
+        let received = entry.signatures.keys().filter(|group| signers.contains(group)).count();
+        if received < expected {
+            return Err(EntryError::SignatureCount { epoch, status, expected, received });
+        }
+        if self.path.len() > MAX_PATH_LENGTH || !entry.votes.is_empty() {
+            return Err(EntryError::Hash { epoch });
+        }
+        let fingerprint = self.compute_fingerprint(entry.hash, configuration.consortium_id);
+        for (&group, signature) in &entry.signatures {
+            let key = configuration.groups.get(group).map(|it| it.get_operator_key());
+            if !key.is_some_and(|key| key.is_valid_signature(fingerprint, signature)) {
+                return Err(SignatureError::Invalid { signer: Party::Group(group), epoch }.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Sorting makes a path independent of its leaf's index.
+fn hash_siblings(first: Digest, second: Digest) -> Digest {
+    Digest::hash_value("sodalis checkpoint node v1", &(first.min(second), first.max(second)))
+}
+
+/// The levels of a tree, from the leaves to the root.
+pub(super) struct MerkleTree(Vec<Vec<Digest>>);
+
+impl MerkleTree {
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        let hash_level = |level: &Vec<Digest>| {
+            let parents = level.chunks(2).filter_map(|it| it.iter().copied().reduce(hash_siblings));
+            (level.len() > 1).then(|| parents.collect())
+        };
+        Self(std::iter::successors(Some(leaves), hash_level).collect())
+    }
+
+    pub fn get_path(&self, leaf_index: usize) -> Vec<Digest> {
+        let levels = self.0.iter().enumerate();
+        levels
+            .filter_map(|(height, level)| level.get((leaf_index >> height) ^ 1))
+            .copied()
+            .collect()
+    }
+}

@@ -1,0 +1,55 @@
+//! Groups with empty disks, which are either new or have lost everything.
+
+use super::*;
+
+/// Erases every node's disk, and starts the nodes 60 s before it returns.
+async fn restart_with_empty_disks(cluster: &Cluster) {
+    let nodes = list_nodes(cluster, &cluster.groups);
+    nodes.iter().for_each(|node| restore_ledger(node, &Backup::new()));
+    nodes.iter().for_each(Machine::start_process);
+    sleep(Duration::from_secs(60)).await;
+    for node in nodes {
+        let node = cluster.find_node(&node).unwrap();
+        assert_eq!(node.get_ledger().get_head().next_epoch, FIRST_EPOCH, "an epoch was signed");
+        assert!(node.check_health().unwrap_err().to_string().contains("sodalis group init"));
+    }
+}
+
+#[test]
+fn groups_that_start_after_the_first_close_sign_no_entry_until_they_are_founded() {
+    for groups in [GroupSet::THREE, GroupSet::FOUR] {
+        run_simulation(0, async |world| {
+            world.set_groups(groups);
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            sleep(Duration::from_secs(9)).await;
+            restart_with_empty_disks(&cluster).await;
+            // The last group joins without its operator.
+            for &group in &groups[..groups.len() - 1] {
+                cluster.call_as_operator(group, FoundGroup).await.unwrap();
+            }
+            check_continuation(&cluster, &cluster.gateways[0], &[]).await;
+        });
+    }
+}
+
+#[test]
+fn empty_groups_change_no_result_while_the_gateways_are_down() {
+    for groups in [GroupSet::THREE, GroupSet::FOUR] {
+        run_simulation(0, async |world| {
+            world.set_groups(groups);
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            cluster.wait_for_result(FIRST_EPOCH + 2).await;
+            sleep(Duration::from_secs(1)).await;
+            let expected = cluster.list_results(&cluster.gateways[0]);
+            cluster.gateways.iter().for_each(|gateway| gateway.cut_power());
+            cluster.sleep_until_offset(-1_000).await;
+            restart_with_empty_disks(&cluster).await;
+            cluster.gateways.iter().for_each(Machine::start_process);
+            sleep(Duration::from_secs(10)).await;
+            let error = cluster.call_as_operator(GroupId::A, FoundGroup).await.unwrap_err();
+            assert!(error.to_string().contains("the consortium is not new"), "{error}");
+            recover_ledger(&cluster).await;
+            check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+        });
+    }
+}

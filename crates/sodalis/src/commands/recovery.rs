@@ -1,0 +1,222 @@
+//! `sodalis recovery`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
+use sodalis_host::{IfExists, get_unix_millis, parse_file, read_toml_file, write_private_file};
+use sodalis_protocol::recovery::Checkpoint;
+use sodalis_protocol::rpc::Rpc;
+use sodalis_protocol::{Consortium, Digest, GroupId, Name, Party, Signature};
+
+use crate::administration::connection::{Connection, ConnectionArguments};
+use crate::administration::keys::KeyDirectory;
+use crate::backup::restore::restore_node;
+
+const FILE_FORMAT: u32 = 1;
+/// A node verifies the entry of each epoch, and an old backup may lack millions.
+const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// Allows for the groups' clocks, which must also have passed the last epoch of a checkpoint.
+const CLOCK_MARGIN_MILLIS: u64 = 1_000;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Declare that a stopped node's data is from the past, so that it signs no epoch again
+    Restore {
+        /// The output of `sodalis backup`, for an empty data directory
+        #[arg(long, value_name = "DIR")]
+        backup: Option<PathBuf>,
+    },
+    /// Suspend this operator's group until the epochs that have closed are final
+    Begin,
+    /// Write a checkpoint that keeps every known result, and fails the other closed epochs
+    Propose {
+        /// Continue without these members' gateways; any newer result of theirs is contradicted
+        #[arg(long, value_name = "MEMBER", num_args = 1..)]
+        ignore_member: Vec<Name>,
+        /// The checkpoint to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Have this operator's group check a checkpoint, before it is signed with --offline
+    Accept {
+        /// The output of `propose`
+        checkpoint: PathBuf,
+    },
+    /// Have this operator's group check a checkpoint, and sign it
+    Sign {
+        /// The output of `propose`
+        checkpoint: PathBuf,
+        /// The directory of this operator's private keys
+        #[arg(long, value_name = "DIR", default_value = "keys")]
+        keys: PathBuf,
+        /// Use this consortium.toml, and do not ask the group
+        #[arg(long, value_name = "FILE")]
+        offline: Option<PathBuf>,
+        /// The signature file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Append a signed checkpoint to the ledger, after which results resume
+    Apply {
+        /// The output of `propose`
+        checkpoint: PathBuf,
+        /// The outputs of `sign`
+        #[arg(required = true)]
+        signatures: Vec<PathBuf>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CheckpointFile {
+    format: u32,
+    checkpoint: Checkpoint,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SignatureFile {
+    group: GroupId,
+    checkpoint: Digest,
+    signature: Signature,
+}
+
+#[tokio::main]
+pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow::Result<()> {
+    if let Action::Sign { checkpoint, keys, offline: Some(history), output } = &action {
+        let consortium = parse_file(history, str::parse)?;
+        let checkpoint = read_checkpoint(checkpoint, &consortium)?;
+        return sign_checkpoint(&checkpoint, &consortium, keys, output);
+    }
+    let config_path = connection.find_config_path()?;
+    let connect = async || {
+        let mut connection = Connection::open_with_config(&config_path)?;
+        connection.fetch_versions().await.map(|()| connection)
+    };
+    let accept_checkpoint = async |path: PathBuf| {
+        let connection = connect().await?;
+        let checkpoint = read_checkpoint(&path, &connection.consortium)?;
+        call_own_group(&connection, AcceptCheckpoint(checkpoint.clone())).await?;
+        anyhow::Ok((checkpoint, connection.consortium))
+    };
+    match action {
+        Action::Restore { backup } => restore_node(&config_path, backup.as_deref())?,
+        Action::Begin => {
+            let epoch = call_own_group(&connect().await?, BeginRecovery).await?;
+            println!("the group is suspended, and has the results before epoch {epoch}");
+        }
+        Action::Propose { ignore_member, output } => {
+            propose_checkpoint(&connect().await?, ignore_member, &output).await?;
+        }
+        Action::Accept { checkpoint } => drop(accept_checkpoint(checkpoint).await?),
+        Action::Sign { checkpoint, keys, output, .. } => {
+            let (checkpoint, consortium) = accept_checkpoint(checkpoint).await?;
+            sign_checkpoint(&checkpoint, &consortium, &keys, &output)?;
+        }
+        Action::Apply { checkpoint, signatures } => {
+            apply_checkpoint(&connect().await?, &checkpoint, &signatures).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn call_own_group<R: Rpc>(
+    connection: &Connection,
+    request: R,
+) -> anyhow::Result<R::Response> {
+    let Party::Group(group) = connection.transport.get_identity().party else {
+        bail!("this command needs the configuration file of an aggregator node");
+    };
+    let (peer, _) = (connection.query_group(group).await)
+        .with_context(|| format!("no node of group {group} answers"))?;
+    Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?)
+}
+
+async fn propose_checkpoint(
+    connection: &Connection,
+    ignored_members: Vec<Name>,
+    output: &Path,
+) -> anyhow::Result<()> {
+    let request = ProposeCheckpoint { ignored_members: ignored_members.into_iter().collect() };
+    let (checkpoint, groups) = call_own_group(connection, request).await?;
+    println!("groups {groups} have reported");
+    print_checkpoint(&checkpoint, &connection.consortium);
+    let close_millis = connection.consortium.get_start_millis(checkpoint.resume_epoch);
+    let delay_millis = (close_millis + CLOCK_MARGIN_MILLIS).saturating_sub(get_unix_millis());
+    tokio::time::sleep(Duration::from_millis(delay_millis)).await;
+    let file = CheckpointFile { format: FILE_FORMAT, checkpoint };
+    write_private_file(output, &serde_json::to_string_pretty(&file)?, IfExists::Replace)
+}
+
+/// Reads, verifies and prints a checkpoint.
+fn read_checkpoint(path: &Path, consortium: &Consortium) -> anyhow::Result<Arc<Checkpoint>> {
+    let CheckpointFile { format, checkpoint } = parse_file(path, |it| serde_json::from_str(it))?;
+    ensure!(format == FILE_FORMAT, "{} has the unknown format {format}", path.display());
+    (checkpoint.verify_contents(get_unix_millis(), consortium))
+        .with_context(|| format!("invalid {}", path.display()))?;
+    print_checkpoint(&checkpoint, consortium);
+    Ok(Arc::new(checkpoint))
+}
+
+fn print_checkpoint(checkpoint: &Checkpoint, consortium: &Consortium) {
+    let Checkpoint { base, outcomes, resume_epoch, ignored_members, .. } = checkpoint;
+    let result_count = outcomes.values().filter(|it| it.manifest.is_some()).count() as u64;
+    println!("first epoch: {}", base.next_epoch);
+    println!("resume epoch: {resume_epoch}");
+    println!("kept results: {result_count}");
+    println!("failed epochs: {}", resume_epoch.0 - base.next_epoch.0 - result_count);
+    ignored_members.iter().for_each(|member| println!("ignored member: {member}"));
+    println!("fingerprint: {}", checkpoint.compute_fingerprint(consortium));
+}
+
+fn sign_checkpoint(
+    checkpoint: &Checkpoint,
+    consortium: &Consortium,
+    key_directory: &Path,
+    output: &Path,
+) -> anyhow::Result<()> {
+    let (keys, groups) = (
+        KeyDirectory(key_directory.to_owned()),
+        &consortium.get_configuration(checkpoint.base.next_epoch).groups,
+    );
+    let Party::Group(group) = keys.read_public_file()?.party else {
+        bail!("{} does not belong to an operator", key_directory.display());
+    };
+    let own = groups.get(group).with_context(|| format!("the consortium has no group {group}"))?;
+    let fingerprint = checkpoint.compute_fingerprint(consortium);
+    let signature = keys.find_operator_key(own.get_operator_key())?.sign_digest(fingerprint);
+    let file = SignatureFile { group, checkpoint: fingerprint, signature };
+    write_private_file(output, &toml::to_string(&file)?, IfExists::Replace)?;
+    println!("signed for group {group}");
+    Ok(())
+}
+
+async fn apply_checkpoint(
+    connection: &Connection,
+    path: &Path,
+    signature_paths: &[PathBuf],
+) -> anyhow::Result<()> {
+    let checkpoint = read_checkpoint(path, &connection.consortium)?;
+    let fingerprint = checkpoint.compute_fingerprint(&connection.consortium);
+    let read_signature = |path: &PathBuf| {
+        let file: SignatureFile = read_toml_file(path)?;
+        ensure!(file.checkpoint == fingerprint, "{} signs another checkpoint", path.display());
+        Ok((file.group, file.signature))
+    };
+    let signatures = signature_paths.iter().map(read_signature).collect::<anyhow::Result<_>>()?;
+    call_own_group(connection, ApplyCheckpoint(checkpoint.clone(), signatures)).await?;
+    println!("the ledger continues at epoch {}", checkpoint.resume_epoch);
+    Ok(())
+}
