@@ -172,7 +172,7 @@ impl TestConsortium {
                 votes.extend(keyring.sign_statement(vote, &self.consortium));
             }
         }
-        Entry { epoch, previous_hash, outcome, hash, signatures, votes }
+        Entry { epoch, previous_hash, outcome, hash, signatures, votes, checkpoint: None }
     }
 }
 

@@ -152,6 +152,7 @@ impl Planner<'_> {
             hash,
             signatures,
             votes,
+            checkpoint: None,
         })
     }
 

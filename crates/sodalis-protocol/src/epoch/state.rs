@@ -118,6 +118,7 @@ impl GroupState {
                         hash,
                         signatures,
                         votes,
+                        checkpoint: None,
                     });
                 }
             }
@@ -145,7 +146,7 @@ impl GroupState {
     /// ones. A manifest of 1,000 members has 38 KB, which the log need not repeat.
     pub fn abbreviate_record(&self, record: Record) -> Record {
         match record {
-            Record::Adopt(Entry { epoch, hash, signatures, votes, .. })
+            Record::Adopt(Entry { epoch, hash, signatures, votes, checkpoint: None, .. })
                 if votes.is_empty() && self.find_approved_entry(epoch, hash).is_some() =>
             {
                 Record::AdoptApproved { epoch, hash, signatures }

@@ -253,7 +253,15 @@ impl GroupState {
             }
             AbbreviatedRecord::Adopt { epoch, previous_hash, hash, signatures } => {
                 let (outcome, votes) = (self.open_epochs.get(&epoch)?.find_voted_result()?, vec![]);
-                Record::Adopt(Entry { epoch, previous_hash, outcome, hash, signatures, votes })
+                Record::Adopt(Entry {
+                    epoch,
+                    previous_hash,
+                    outcome,
+                    hash,
+                    signatures,
+                    votes,
+                    checkpoint: None,
+                })
             }
         })
     }

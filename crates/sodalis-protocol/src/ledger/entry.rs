@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
+use crate::recovery::CheckpointProof;
 use crate::{
     Consortium, Digest, Epoch, GroupId, Party, Signature, SignatureError, Signed, Statement,
 };
@@ -22,6 +23,8 @@ pub struct Entry {
     /// The votes that justify a failed entry; otherwise empty. They are outside `hash`, so two
     /// copies of one failed entry may give different reasons.
     pub votes: Vec<Signed<Vote>>,
+    /// If present, `signatures` are those of operators on a checkpoint.
+    pub checkpoint: Option<CheckpointProof>,
 }
 
 /// Hashes an entry. The chain starts at the consortium's fingerprint, which binds every entry.
@@ -79,6 +82,9 @@ impl Entry {
         {
             return Err(EntryError::Configuration { epoch, received: manifest.configuration_hash });
         }
+        if let Some(proof) = &self.checkpoint {
+            return proof.verify_entry(self, consortium.get_configuration(epoch));
+        }
         let quorums = consortium.get_configuration(epoch).get_quorums();
         let (expected, received) =
             (self.outcome.get_signature_count(quorums), self.signatures.len());
@@ -101,6 +107,9 @@ impl Entry {
 
     /// Returns why the epoch failed, if it did.
     pub fn get_failure_reason(&self) -> Option<AbortReason> {
+        if self.checkpoint.is_some() && self.outcome == Outcome::Failed {
+            return Some(AbortReason::Checkpoint);
+        }
         self.votes.first().map(|vote| match vote.decision {
             Decision::Abort(reason) => reason,
             Decision::Commit(_) => AbortReason::Disagreement,

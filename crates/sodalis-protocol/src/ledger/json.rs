@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Activity, Findings, FindingsFormat, InvalidShard, Source};
 
 use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
+use crate::recovery::CheckpointProof;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
 
 /// One epoch's result. Every field is covered by the signatures or follows from one that is.
@@ -46,6 +47,8 @@ pub struct EpochResult {
     pub signatures: BTreeMap<GroupId, Signature>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub votes: Vec<Signed<Vote>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<CheckpointProof>,
 }
 
 /// Refuses a repeated group, of which a map would keep, and verify, only the last signature.
@@ -111,6 +114,7 @@ impl EpochResult {
             hash: entry.hash,
             signatures: entry.signatures.clone(),
             votes: entry.votes.clone(),
+            checkpoint: entry.checkpoint.clone(),
         }
     }
 
@@ -195,8 +199,8 @@ impl EpochResult {
             Status::Failed if manifest.contributors.is_empty() => Outcome::Failed,
             Status::Failed => return Err("a failed result cannot have contributors".into()),
         };
-        let Self { epoch, previous_hash, hash, signatures, votes, .. } = self;
-        let entry = Entry { epoch, previous_hash, outcome, hash, signatures, votes };
+        let Self { epoch, previous_hash, hash, signatures, votes, checkpoint, .. } = self;
+        let entry = Entry { epoch, previous_hash, outcome, hash, signatures, votes, checkpoint };
         if entry.get_failure_reason() != self.reason {
             return Err("reason does not follow from the attached votes".into());
         }

@@ -21,6 +21,8 @@ pub enum AbortReason {
     Overload,
     /// The group learned of the epoch's configuration version only after the epoch had started.
     LateConfiguration,
+    /// The operators have failed the epoch in a recovery.
+    Checkpoint,
 }
 
 impl fmt::Display for AbortReason {
@@ -32,6 +34,7 @@ impl fmt::Display for AbortReason {
             Self::Disagreement => "disagreement",
             Self::Overload => "overload",
             Self::LateConfiguration => "late_configuration",
+            Self::Checkpoint => "checkpoint",
         })
     }
 }

@@ -59,7 +59,7 @@ fn create_entry(
         (group, signer.sign_statement(EntryApproval { epoch, group, entry_hash: hash }).signature)
     };
     let signatures = signers.iter().map(sign_entry).collect();
-    Entry { epoch, previous_hash, outcome, hash, signatures, votes: Vec::new() }
+    Entry { epoch, previous_hash, outcome, hash, signatures, votes: Vec::new(), checkpoint: None }
 }
 
 fn create_empty_outcome(cluster: &TestCluster, epoch: Epoch) -> Outcome {
