@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
 use sodalis_host::{IfExists, get_unix_millis, parse_file, read_toml_file, write_private_file};
+use sodalis_protocol::config::GroupConfiguration;
 use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::{Consortium, Digest, GroupId, Name, Party, Signature};
@@ -191,12 +192,14 @@ fn sign_checkpoint(
         KeyDirectory(key_directory.to_owned()),
         &consortium.get_configuration(checkpoint.base.next_epoch).groups,
     );
-    let Party::Group(group) = keys.read_public_file()?.party else {
-        bail!("{} does not belong to an operator", key_directory.display());
+    let find_key = |(group, operator): (GroupId, &GroupConfiguration)| {
+        keys.find_operator_key(operator.get_operator_key()).map(|key| (group, key))
     };
-    let own = groups.get(group).with_context(|| format!("the consortium has no group {group}"))?;
+    let (group, key) = (groups.iter_by_group().map(find_key).reduce(Result::or))
+        .context("the consortium has no groups")?
+        .with_context(|| format!("cannot sign for any group with {}", key_directory.display()))?;
     let fingerprint = checkpoint.compute_fingerprint(consortium);
-    let signature = keys.find_operator_key(own.get_operator_key())?.sign_digest(fingerprint);
+    let signature = key.sign_digest(fingerprint);
     let file = SignatureFile { group, checkpoint: fingerprint, signature };
     write_private_file(output, &toml::to_string(&file)?, IfExists::Replace)?;
     println!("signed for group {group}");

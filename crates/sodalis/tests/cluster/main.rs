@@ -17,6 +17,7 @@ mod replay;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restore;
+mod runbook;
 mod submissions;
 mod support;
 mod thresholds;

@@ -7,6 +7,7 @@
 //! Small scenarios are searched exhaustively. Random walks cover whole epochs with more views, and also
 //! check that the honest groups can finish from where a walk ends.
 
+mod checkpoints;
 mod faulty_group;
 mod group;
 mod model;

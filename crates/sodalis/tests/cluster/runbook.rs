@@ -1,0 +1,161 @@
+//! Runs the shell blocks of `docs/operating/recovery.md`, and compares their output with the page's.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+
+use sodalis_protocol::ledger::{AbortReason, EpochResult};
+use sodalis_protocol::{Epoch, GroupSet};
+
+use crate::support::{TestCluster, create_command, create_probes, list_prefixes, wait_until};
+
+const RUNBOOK: &str = include_str!("../../../../docs/operating/recovery.md");
+const GATEWAYS: [&str; 6] = ["m01", "m02", "m03", "m04", "m05", "m06"];
+
+/// Returns the code blocks in `language` under the heading that starts with `heading`.
+fn list_blocks(heading: &str, language: &str) -> Vec<&'static str> {
+    let mut sections = RUNBOOK.split("\n#").map(|section| section.trim_start_matches(['#', ' ']));
+    let section = sections.find(|section| section.starts_with(heading)).unwrap();
+    section
+        .split("```")
+        .filter_map(|block| block.strip_prefix(language)?.strip_prefix('\n'))
+        .collect()
+}
+
+/// Requires `output` to contain `expected`, apart from its numbers, hashes and ellipses.
+#[track_caller]
+fn assert_output(output: &str, expected: &str) {
+    let is_fixed = |word: &&str| *word != "…" && !word.starts_with(|it: char| it.is_ascii_digit());
+    let [output, expected] = [output, expected]
+        .map(|text| Vec::from_iter(text.split_whitespace().filter(is_fixed)).join(" "));
+    let expected = expected.trim_start_matches("error: ");
+    assert!(output.contains(expected), "expected {expected:?} in {output:?}");
+}
+
+/// Runs a step as the operator of `node`. Returns the error output if it fails.
+fn try_step(cluster: &TestCluster, heading: &str, node: &str) -> Result<(), String> {
+    let directory = cluster.get_process_path(node, "");
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_sodalis")).parent().unwrap();
+    let output = Command::new("sh")
+        .args(["-euc", list_blocks(heading, "sh")[0]])
+        .current_dir(&directory)
+        .env("PATH", format!("{}:/usr/bin:/bin", binary_directory.display()))
+        .env("NODE", &directory)
+        .env("GROUP", &node[..1])
+        .env("EXCHANGE", cluster.get_path())
+        .env("BACKUP", cluster.get_path().join("backup"))
+        .output()
+        .unwrap();
+    if !output.status.success() {
+        return Err(String::from_utf8(output.stderr).unwrap());
+    }
+    if let Some(expected) = list_blocks(heading, "text").first() {
+        assert_output(
+            &String::from_utf8(output.stdout).unwrap(),
+            &expected.replace("a1", node).replace("group a", &format!("group {}", &node[..1])),
+        );
+    }
+    Ok(())
+}
+
+fn run_command(cluster: &TestCluster, arguments: &str) {
+    let output = create_command(arguments).current_dir(cluster.get_path()).output().unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+}
+
+fn fetch_submission(
+    cluster: &TestCluster,
+    gateway: &str,
+    epoch: Epoch,
+) -> Option<serde_json::Value> {
+    serde_json::from_str(&cluster.fetch_text(gateway, &format!("/v1/submissions/{epoch}"))?).ok()
+}
+
+#[test]
+fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission() {
+    let mut cluster = TestCluster::start_processes("--members 6 --groups 4");
+    let nodes =
+        GroupSet::FOUR.into_iter().flat_map(|group| (1..=3).map(move |it| format!("{group}{it}")));
+    let (nodes, operators) = (Vec::from_iter(nodes), ["a1", "b1", "c1", "d1"]);
+    cluster.wait_for_contributors(6);
+    run_command(&cluster, "backup --output backup");
+    let records = [0, 1, 2].map(|index| create_probes(index, "11.0.3.7", 5));
+    let unsaved_result = cluster.publish_records(&records);
+    assert_eq!(list_prefixes(&unsaved_result), ["11.0.3.0/24"]);
+    wait_until("a submission after the backup is acknowledged", || {
+        let epochs = unsaved_result.epoch.0..cluster.get_current_epoch().0;
+        let mut submissions = epochs.filter_map(|it| fetch_submission(&cluster, "m01", Epoch(it)));
+        submissions.find(|submission| submission["state"] == "acknowledged")
+    });
+
+    for node in &nodes {
+        cluster.kill_process(node);
+        fs::remove_dir_all(&cluster.get_process(node).data_dir).unwrap();
+        // These are the names that the deployment guide creates.
+        symlink("config.toml", cluster.get_process_path(node, "aggregator.toml")).unwrap();
+        let keys = cluster.get_process_path(node, "keys");
+        fs::rename(keys.join("signing.key"), keys.join("signing-1.key")).unwrap();
+    }
+    cluster.kill_process("m06");
+    for node in &nodes {
+        try_step(&cluster, "1.", node).unwrap();
+    }
+    nodes.iter().for_each(|node| cluster.spawn_process(node, &[]));
+    for operator in operators {
+        wait_until("the group answers", || try_step(&cluster, "2.", operator).ok());
+    }
+    assert!(try_step(&cluster, "1.", "a1").unwrap_err().contains("stop node a1 first"));
+    let error = wait_until("only m06 is missing", || {
+        let error = try_step(&cluster, "3.", "b1").unwrap_err();
+        error.contains(": m06").then_some(error)
+    });
+    assert_output(&error, list_blocks("3.", "text")[1]);
+    cluster.spawn_process("m06", &[]);
+    // Each success shows that a group has the ledgers of all gateways.
+    for operator in operators {
+        let mut propose =
+            create_command("recovery propose --output trial.json --config config.toml");
+        propose.current_dir(cluster.get_process_path(operator, ""));
+        wait_until("the gateways have connected", || {
+            propose.output().unwrap().status.success().then_some(())
+        });
+    }
+    try_step(&cluster, "3.", "b1").unwrap();
+    for operator in ["a1", "c1", "d1"] {
+        try_step(&cluster, "5.", "c1").expect_err("under three signatures have sufficed");
+        try_step(&cluster, "4.", operator).unwrap();
+    }
+    try_step(&cluster, "5.", "c1").unwrap();
+    wait_until("the groups are healthy", || try_step(&cluster, "6.", "a1").ok());
+
+    let last_epoch = cluster.wait_for_contributors(6).epoch;
+    let epochs = (cluster.consortium.get_genesis().next_epoch.0..=last_epoch.0).map(Epoch);
+    let results = Vec::from_iter(epochs.map(|epoch| cluster.wait_for_result(epoch)));
+    assert!(results.contains(&unsaved_result));
+    assert!(results.iter().any(|result| result.reason == Some(AbortReason::Checkpoint)));
+    for gateway in GATEWAYS {
+        results.iter().for_each(|result| check_result(&cluster, gateway, result));
+        assert_eq!(cluster.fetch_text(gateway, "/v1/alarms").unwrap().trim(), "[]");
+    }
+    let ledger = cluster.fetch_text("m06", "/v1/epochs?after=0").unwrap();
+    fs::write(cluster.get_path().join("results.jsonl"), ledger).unwrap();
+    run_command(&cluster, "verify results.jsonl --consortium consortium.toml");
+    run_command(&cluster, "backup --output backup");
+}
+
+/// Requires that `gateway` serves `expected`, which counts its acknowledged submission or is a failure.
+fn check_result(cluster: &TestCluster, gateway: &str, expected: &EpochResult) {
+    let (epoch, path) = (expected.epoch, format!("/v1/epochs/{}", expected.epoch));
+    let json = wait_until("the gateway has the result", || cluster.fetch_text(gateway, &path));
+    assert_eq!(serde_json::from_str::<EpochResult>(&json).unwrap().hash, expected.hash);
+    let submission = wait_until("the submission is final", || {
+        Some(fetch_submission(cluster, gateway, epoch).unwrap_or_default()).filter(|submission| {
+            submission["submission_id"].is_null() || !submission["inclusion"].is_null()
+        })
+    });
+    if submission["state"] == "acknowledged" || submission["state"] == "secured" {
+        let inclusion = if expected.reason.is_some() { "epoch_failed" } else { "included" };
+        assert_eq!(submission["inclusion"], inclusion, "{gateway}, epoch {epoch}");
+    }
+}
