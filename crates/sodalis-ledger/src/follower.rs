@@ -129,13 +129,12 @@ impl Follower {
             never = self.fetch_missing_bodies() => never,
             never = self.ledger.save_continuously() => never,
             never = self.backfill_periodically() => never,
-            never = self.restore_omitted_results(), if self.member.is_some() => never,
             never = self.restore_lost_results(), if self.member.is_some() => never,
         }
     }
 
     /// Returns the peer of `group` at `index`, modulo the number of its peers.
-    fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
+    pub(crate) fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
         self.select_among(&self.peers.borrow(), group, index)
     }
 

@@ -24,7 +24,7 @@ use crate::body_fetcher::has_backlog;
 use crate::follower::Follower;
 use crate::service::MAX_ENTRY_COUNT;
 use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
-use crate::versions::LostVersions;
+use crate::versions::extend_history;
 use crate::{BodyId, Ledger, Omissions};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
@@ -34,19 +34,16 @@ const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 /// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
 /// peer, `GAP_UPLOAD_DELAY`, and the transfer of `MAX_UPLOAD_BYTES`.
 const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
-/// How long after a checkpoint a gateway repeats a failed upload of earlier results.
-const UPLOAD_RETRY_DURATION: Duration = Duration::from_secs(3600);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
 
-/// What the tasks of one process share while groups lack results or versions.
+/// What the tasks of one process share while groups lack results.
 #[derive(Default)]
 pub(crate) struct RestoreState {
     /// Whether each group claims to have reached our head, and no poll of it has failed since.
     level_groups: watch::Sender<PerGroup<bool>>,
     /// See [`Ledger::list_gateway_epochs`].
     pub gateway_epochs: Mutex<BTreeMap<Name, Epoch>>,
-    pub lost_versions: LostVersions,
 }
 
 fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
@@ -59,6 +56,8 @@ fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
 pub(crate) struct RestoreResults {
     /// The end of the server's ledger, as the caller knows it.
     next_epoch: Epoch,
+    /// The entries in a gap before `entries` that record a configuration version.
+    versions: Vec<Entry>,
     entries: Vec<Entry>,
 }
 
@@ -85,10 +84,6 @@ impl Rpc for GetOmissions {
 }
 
 impl Ledger {
-    pub(crate) fn is_group_level(&self, group: GroupId) -> bool {
-        self.restore.level_groups.borrow()[group]
-    }
-
     pub(crate) fn set_group_level(&self, group: GroupId, is_level: bool) {
         (self.restore.level_groups)
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
@@ -102,7 +97,7 @@ impl Ledger {
     pub(crate) async fn receive_results(
         self,
         party: Party,
-        RestoreResults { next_epoch, entries }: RestoreResults,
+        RestoreResults { next_epoch, versions, entries }: RestoreResults,
         bodies: Vec<Bytes>,
     ) -> Result<(Epoch, Vec<Bytes>), CallError> {
         if entries.len() > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
@@ -117,7 +112,11 @@ impl Ledger {
             return Err(CallError::Invalid("the entries' epochs are not ascending".to_owned()));
         }
         let restoration = self.run_job_for_party(party, move |storage| {
-            storage.restore_results(next_epoch, entries, bodies)
+            extend_history(&storage.consortium, |known| {
+                let mut history = known.clone();
+                versions.iter().try_for_each(|entry| history.apply_entry(entry)).map(|()| history)
+            })?;
+            anyhow::Ok(storage.restore_results(next_epoch, entries, bodies)?)
         });
         restoration.await.map_err(CallError::from_unavailability)?;
         Ok((self.get_head().next_epoch, Vec::new()))
@@ -126,7 +125,7 @@ impl Ledger {
     /// Waits until this ledger has the entries of every one of `peers` that answers, or stops growing.
     pub async fn wait_until_level(&self, client: &Client, peers: &[Peer]) {
         let next_epoch = self.get_head().next_epoch;
-        let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
+        let survey = Survey::query_peers(self, client, peers, ResultPart::Entry, next_epoch).await;
         let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
         while let next_epoch = self.get_head().next_epoch
             && next_epoch < end_epoch
@@ -141,7 +140,7 @@ impl Ledger {
         loop {
             let (head, peers) = (self.get_head(), list_peers());
             let survey =
-                Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
+                Survey::query_peers(self, client, &peers, ResultPart::Entry, head.next_epoch).await;
             if previous_head.replace(head) != Some(head) || self.get_head() != head {
                 progress_time = Instant::now();
             } else if survey.list_offers().is_empty()
@@ -163,25 +162,33 @@ impl Follower {
             let head = self.ledger.get_head();
             if head != genesis {
                 self.restore_until(head.next_epoch).await;
+                self.ledger.request_backfill();
             }
             sleep(SEARCH_INTERVAL).await;
         }
     }
 
-    /// After each checkpoint, returns what the first uploader and the intact groups did not retain.
-    pub(crate) async fn restore_omitted_results(&self) -> Infallible {
+    /// Uploads the earlier entries and bodies that the nodes have found at no other node. Two groups must
+    /// lack something, so that one cannot spend this gateway's uplink. Returns `None` after a failure.
+    pub(crate) async fn upload_omitted_results(&self) -> Option<()> {
+        let Self { ledger, client, .. } = self;
+        let (end_epoch, peer_index) = (ledger.get_head().next_epoch, ledger.host.generate_public_random());
+        let mut first_epoch = Epoch(0);
         loop {
-            self.ledger.storage.checkpoint_arrival.notified().await;
-            let deadline = Instant::now() + UPLOAD_RETRY_DURATION;
-            while Instant::now() < deadline {
-                let peers = self.peers.borrow().clone();
-                if self.ledger.upload_omitted_results(&self.client, &peers).await.is_some() {
-                    break;
-                }
-                sleep(SEARCH_INTERVAL).await;
-            }
-            // Other gateways may have returned results that this one found at no node.
-            self.ledger.request_backfill();
+            let query_group = async |group| {
+                let (peer, request) = (self.select_peer(group, peer_index)?, GetOmissions { end_epoch });
+                let omissions = client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()??;
+                Some(ledger.find_omitted_range(omissions, first_epoch..end_epoch).zip(Some(peer)))
+            };
+            let answers = join_all(ledger.get_groups().into_iter().map(query_group)).await;
+            answers.iter().flatten().nth(1)?;
+            let mut ranges = Vec::from_iter(answers.into_iter().flatten().flatten());
+            ranges.sort_by_key(|(epochs, _)| epochs.start);
+            let Some((epochs, peer)) = ranges.get(1) else { return Some(()) };
+            let (entries, bodies) = ledger.read_upload(epochs.clone()).await?;
+            first_epoch = entries.last().map_or(epochs.end, |entry| entry.epoch + 1);
+            let upload = RestoreResults { next_epoch: end_epoch, versions: Vec::new(), entries };
+            client.call_with_attachments(peer, &upload, bodies, OLD_BODY_TIMEOUT).await.ok()?;
         }
     }
 
@@ -198,10 +205,14 @@ impl Follower {
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
             let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
+            let mut versions = Vec::new();
             if entries.first()?.epoch > next_epoch {
+                let history = self.ledger.storage.consortium.borrow().clone();
+                let records = history.get_versions().iter().filter_map(|it| it.find_entry());
+                versions.extend(records.filter(|entry| entry.epoch >= next_epoch));
                 sleep(GAP_UPLOAD_DELAY).await;
             }
-            let request = RestoreResults { next_epoch, entries };
+            let request = RestoreResults { next_epoch, versions, entries };
             let upload =
                 self.client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT);
             let (new_end, _) = upload.await.ok().filter(|it| it.0 > next_epoch)?;
@@ -226,30 +237,6 @@ impl Ledger {
         let omissions =
             self.run_job_for_party(party, move |storage| storage.list_omissions(end_epoch));
         omissions.await.map(Some).map_err(CallError::from_unavailability)
-    }
-
-    /// Uploads the earlier entries and bodies that one of `peers` has found at no node. Returns `Some`
-    /// once that peer has all that this ledger has. The other nodes backfill from it.
-    async fn upload_omitted_results(&self, client: &Client, peers: &[Peer]) -> Option<()> {
-        let end_epoch = self.get_head().next_epoch;
-        let request = GetOmissions { end_epoch };
-        let query =
-            async |peer| client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-        let answers = join_all(peers.iter().map(query)).await.into_iter().zip(peers);
-        let mut answers =
-            Vec::from_iter(answers.filter_map(|(answer, peer)| Some((answer?, peer))));
-        let index = (self.host.generate_public_random() as usize).checked_rem(answers.len())?;
-        let (mut omissions, peer) = answers.swap_remove(index);
-        let mut first_epoch = Epoch(0);
-        while let Some(epochs) = self.find_omitted_range(omissions, first_epoch..end_epoch) {
-            let (entries, bodies) = self.read_upload(epochs.clone()).await?;
-            first_epoch = entries.last().map_or(epochs.end, |entry| entry.epoch + 1);
-            let upload = RestoreResults { next_epoch: end_epoch, entries };
-            client.call_with_attachments(peer, &upload, bodies, OLD_BODY_TIMEOUT).await.ok()?;
-            // Other gateways fill the same omissions.
-            omissions = query(peer).await?;
-        }
-        Some(())
     }
 
     /// Returns the first range of `omissions` within `epochs` that this ledger may be able to fill.
@@ -307,7 +294,7 @@ mod tests {
     async fn open_ledger(fixture: &TestConsortium) -> (Ledger, TempDir) {
         let directory = tempfile::tempdir().unwrap();
         let host = SystemHost::open_directory(directory.path()).unwrap();
-        let consortium = watch::channel(fixture.consortium.clone()).1;
+        let consortium = watch::Sender::new(fixture.consortium.clone());
         (Ledger::open_on_host(host, consortium).await.unwrap(), directory)
     }
 
@@ -324,12 +311,12 @@ mod tests {
         let forged_entry = Entry { previous_hash: entry.get_head().hash, ..entry.clone() };
         let upload_entry = |entry: &Entry| {
             let request =
-                RestoreResults { next_epoch: entry.epoch + 1, entries: vec![entry.clone()] };
+                RestoreResults { next_epoch: entry.epoch + 1, versions: Vec::new(), entries: vec![entry.clone()] };
             ledger.clone().receive_results(get_member(0), request, vec![body.clone()])
         };
         upload_entry(&forged_entry).await.unwrap_err();
         let request =
-            RestoreResults { next_epoch: entry.epoch + 1, entries: vec![entry.clone(); 2] };
+            RestoreResults { next_epoch: entry.epoch + 1, versions: Vec::new(), entries: vec![entry.clone(); 2] };
         let upload = ledger.clone().receive_results(get_member(0), request, vec![body.clone(); 2]);
         upload.await.expect_err("a repeated entry was accepted");
         upload_entry(&entry).await.unwrap();
@@ -345,7 +332,7 @@ mod tests {
         let job = ledger.run_job_for_party(get_member(0), move |_| receiver.recv());
         assert!(job.now_or_never().is_none());
         let upload_nothing = |index| {
-            let request = RestoreResults { next_epoch: Epoch(0), entries: Vec::new() };
+            let request = RestoreResults { next_epoch: Epoch(0), versions: Vec::new(), entries: Vec::new() };
             ledger.clone().receive_results(get_member(index), request, Vec::new())
         };
         upload_nothing(1).await.unwrap();

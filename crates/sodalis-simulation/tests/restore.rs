@@ -176,6 +176,8 @@ async fn restore_without_one_gateway(cluster: &Cluster, missing_count: u64) -> V
     let nodes = list_nodes(cluster, &GroupSet::THREE);
     let machines = || nodes.iter().chain(&cluster.gateways[1..]);
     machines().for_each(|machine| restore_ledger(machine, &backup));
+    // Without a close during the outage, there would be nothing to recover.
+    sleep(Duration::from_secs(10)).await;
     for _ in 0..2 {
         machines().for_each(|machine| machine.cut_power());
         machines().for_each(Machine::start_process);
@@ -314,7 +316,6 @@ fn check_upload(upload_delay: Duration, prepare: impl FnOnce(&Machine)) {
         nodes.iter().for_each(Machine::start_process);
         sleep(upload_delay).await;
         set_paused(false);
-        recover_ledger(&cluster).await;
         check_continuation(&cluster, &cluster.gateways[1], &expected).await;
         cluster.gateways[0].file_system.lock().is_full = false;
         check_refill(&cluster, &backup).await;

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sodalis_net::{CallError, Caller, Router};
+use sodalis_protocol::config::Proposal;
 use sodalis_protocol::epoch::Record;
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::recovery::{Checkpoint, RecoveryRecord, RecoveryReport};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Signature};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, PublicKey, Signature};
 
 use crate::context::NodeContext;
 
@@ -25,6 +26,7 @@ pub struct BeginRecovery;
 /// Returns a checkpoint with all that the groups hold, and the groups that have reported.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ProposeCheckpoint {
+    pub proposal: Option<Arc<Proposal>>,
     pub ignored_members: BTreeSet<Name>,
 }
 
@@ -34,7 +36,7 @@ pub struct AcceptCheckpoint(pub Arc<Checkpoint>);
 
 /// Appends the entries of a checkpoint, with the operators' signatures, to the node's ledger.
 #[derive(Serialize, Deserialize)]
-pub struct ApplyCheckpoint(pub Arc<Checkpoint>, pub BTreeMap<GroupId, Signature>);
+pub struct ApplyCheckpoint(pub Arc<Checkpoint>, pub BTreeMap<PublicKey, Signature>);
 
 /// Returns the group's report, and [`sodalis_ledger::Ledger::list_gateway_epochs`] to its own nodes.
 #[derive(Serialize, Deserialize)]
@@ -66,7 +68,7 @@ pub fn add_routes(context: &Arc<NodeContext>, router: &mut Router) {
     router.add_route(context, |context, _, request| apply_checkpoint(context, request));
     router.add_route(context, async |context: Arc<NodeContext>, caller: Caller, QueryRecovery| {
         let mut gateway_epochs = context.ledger.list_gateway_epochs();
-        gateway_epochs.retain(|_, _| caller.party == sodalis_protocol::Party::Group(context.group));
+        gateway_epochs.retain(|_, _| caller.party == Party::Group(context.group));
         Ok((RecoveryReport::from_state(&context.get_current_state()?.0), gateway_epochs))
     });
 }
@@ -88,11 +90,11 @@ async fn begin_recovery(context: Arc<NodeContext>) -> Result<Epoch, CallError> {
 
 async fn propose_checkpoint(
     context: Arc<NodeContext>,
-    ProposeCheckpoint { ignored_members }: ProposeCheckpoint,
+    ProposeCheckpoint { proposal, ignored_members }: ProposeCheckpoint,
 ) -> Result<(Checkpoint, GroupSet), CallError> {
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     let unix_millis = context.get_group_millis()?;
-    let mut checkpoint = Checkpoint { ignored_members, ..Checkpoint::new(state.get_head()) };
+    let mut checkpoint = Checkpoint { proposal, ignored_members, ..Checkpoint::new(state.get_head()) };
     check_gateways(&context, &checkpoint).await?;
     let query_group = async |group| {
         query_nodes(&context, group).await.into_iter().map(move |(report, _)| (group, report))
@@ -127,8 +129,7 @@ async fn apply_checkpoint(
     let consortium = context.get_consortium();
     (checkpoint.verify_contents(context.get_group_millis()?, &consortium))
         .map_err(CallError::from_invalid_request)?;
-    let create_entries = move || checkpoint.create_entries(signatures);
-    let mut entries = context.host.run_blocking(create_entries).await.peekable();
+    let mut entries = checkpoint.create_entries(&signatures, &consortium).peekable();
     while entries.peek().is_some() {
         let batch = entries.by_ref().take(APPENDED_BATCH_COUNT).collect();
         context.ledger.append_entries(batch).await.map_err(CallError::from_invalid_request)?;

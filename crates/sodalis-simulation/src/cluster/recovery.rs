@@ -9,7 +9,7 @@ use sodalis_net::{CallError, Peer};
 use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, Party, Signature};
+use sodalis_protocol::{GroupId, Party, PublicKey, Signature};
 use tokio::time::sleep;
 
 use super::Cluster;
@@ -54,10 +54,11 @@ impl Cluster {
         &self,
         groups: &[GroupId],
         checkpoint: &Checkpoint,
-    ) -> BTreeMap<GroupId, Signature> {
+    ) -> BTreeMap<PublicKey, Signature> {
         let fingerprint = checkpoint.compute_fingerprint(&self.shared.consortium);
-        let get_key = |group| TestConsortium::get_first_key(&Party::Group(group));
-        groups.iter().map(|&group| (group, get_key(group).sign_digest(fingerprint))).collect()
+        let get_keys = [TestConsortium::get_first_key, TestConsortium::get_rotated_key];
+        let keys = groups.iter().flat_map(|&group| get_keys.map(|get_key| get_key(&Party::Group(group))));
+        keys.map(|key| (key.get_public_key(), key.sign_digest(fingerprint))).collect()
     }
 
     /// Takes every step once, for the operators of `groups`.

@@ -113,7 +113,7 @@ fn check_stop_between_first_two_epochs(restarted_groups: &[GroupId]) {
             sleep(Duration::from_secs(6)).await;
             let state = cluster.find_node(&cluster.nodes.c[0]).unwrap().get_state();
             assert_eq!(state.get_head().next_epoch, FIRST_EPOCH, "seed={seed}");
-            assert!(state.get_open_epochs()[&(FIRST_EPOCH + 1)].supports_result(), "seed={seed}");
+            assert!(state.get_open_epochs()[&(FIRST_EPOCH + 1)].vote.is_some(), "seed={seed}");
             cluster.nodes.c.iter().for_each(|node| node.kill_process());
             sleep(Duration::from_secs(5)).await;
             let restarted_nodes = list_nodes(&cluster, restarted_groups);

@@ -1,5 +1,6 @@
 //! `sodalis recovery`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +9,15 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
 use sodalis_host::{IfExists, get_unix_millis, parse_file, read_toml_file, write_private_file};
-use sodalis_protocol::config::GroupConfiguration;
+use sodalis_protocol::config::Proposal;
 use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, Digest, GroupId, Name, Party, Signature};
+use sodalis_protocol::{Consortium, Digest, Name, Party, PublicKey, Signature};
 
 use crate::administration::connection::{Connection, ConnectionArguments};
+use crate::administration::differences::print_proposal;
 use crate::administration::keys::KeyDirectory;
+use crate::administration::signatures::SignatureFile as ProposalSignatureFile;
 use crate::backup::restore::restore_node;
 
 const FILE_FORMAT: u32 = 1;
@@ -46,6 +49,10 @@ enum Action {
         /// Continue without these members' gateways; any newer result of theirs is contradicted
         #[arg(long, value_name = "MEMBER", num_args = 1..)]
         ignore_member: Vec<Name>,
+        /// Also record this version: the outputs of `consortium propose --output`, and of each
+        /// `consortium sign --output`
+        #[arg(long, value_names = ["PROPOSAL", "SIGNATURE"], num_args = 2..)]
+        proposal: Vec<PathBuf>,
         /// The checkpoint to write
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -89,9 +96,9 @@ struct CheckpointFile {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SignatureFile {
-    group: GroupId,
     checkpoint: Digest,
-    signature: Signature,
+    /// An operator has several keys if a rotation takes effect within the checkpoint.
+    signatures: BTreeMap<PublicKey, Signature>,
 }
 
 #[tokio::main]
@@ -118,8 +125,8 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
             let epoch = call_own_group(&connect().await?, BeginRecovery).await?;
             println!("the group is suspended, and has the results before epoch {epoch}");
         }
-        Action::Propose { ignore_member, output } => {
-            propose_checkpoint(&connect().await?, ignore_member, &output).await?;
+        Action::Propose { ignore_member, proposal, output } => {
+            propose_checkpoint(&connect().await?, ignore_member, &proposal, &output).await?;
         }
         Action::Accept { checkpoint } => drop(accept_checkpoint(checkpoint).await?),
         Action::Sign { checkpoint, keys, output, .. } => {
@@ -148,12 +155,21 @@ async fn call_own_group<R: Rpc>(
 async fn propose_checkpoint(
     connection: &Connection,
     ignored_members: Vec<Name>,
+    proposal_paths: &[PathBuf],
     output: &Path,
 ) -> anyhow::Result<()> {
-    let request = ProposeCheckpoint { ignored_members: ignored_members.into_iter().collect() };
+    let mut request = ProposeCheckpoint { proposal: None, ignored_members: ignored_members.into_iter().collect() };
+    if let [path, signature_paths @ ..] = proposal_paths {
+        let mut proposal = Proposal::new(read_toml_file(path)?);
+        for path in signature_paths {
+            let file: ProposalSignatureFile = read_toml_file(path)?;
+            file.add_to_proposal(&mut proposal, connection.consortium.get_latest())?;
+        }
+        request.proposal = Some(Arc::new(proposal));
+    }
     let (checkpoint, groups) = call_own_group(connection, request).await?;
     println!("groups {groups} have reported");
-    print_checkpoint(&checkpoint, &connection.consortium);
+    print_checkpoint(&checkpoint, &connection.consortium)?;
     let close_millis = connection.consortium.get_start_millis(checkpoint.resume_epoch);
     let delay_millis = (close_millis + CLOCK_MARGIN_MILLIS).saturating_sub(get_unix_millis());
     tokio::time::sleep(Duration::from_millis(delay_millis)).await;
@@ -167,19 +183,23 @@ fn read_checkpoint(path: &Path, consortium: &Consortium) -> anyhow::Result<Arc<C
     ensure!(format == FILE_FORMAT, "{} has the unknown format {format}", path.display());
     (checkpoint.verify_contents(get_unix_millis(), consortium))
         .with_context(|| format!("invalid {}", path.display()))?;
-    print_checkpoint(&checkpoint, consortium);
+    print_checkpoint(&checkpoint, consortium)?;
     Ok(Arc::new(checkpoint))
 }
 
-fn print_checkpoint(checkpoint: &Checkpoint, consortium: &Consortium) {
-    let Checkpoint { base, outcomes, resume_epoch, ignored_members, .. } = checkpoint;
+fn print_checkpoint(checkpoint: &Checkpoint, consortium: &Consortium) -> anyhow::Result<()> {
+    let Checkpoint { base, outcomes, resume_epoch, proposal, ignored_members } = checkpoint;
+    if let Some(proposal) = proposal {
+        print_proposal(proposal, Some(consortium.get_latest()))?;
+    }
     let result_count = outcomes.values().filter(|it| it.manifest.is_some()).count() as u64;
     println!("first epoch: {}", base.next_epoch);
     println!("resume epoch: {resume_epoch}");
     println!("kept results: {result_count}");
     println!("failed epochs: {}", resume_epoch.0 - base.next_epoch.0 - result_count);
     ignored_members.iter().for_each(|member| println!("ignored member: {member}"));
-    println!("fingerprint: {}", checkpoint.compute_fingerprint(consortium));
+    println!("checkpoint: {}", checkpoint.compute_fingerprint(consortium));
+Ok(())
 }
 
 fn sign_checkpoint(
@@ -188,19 +208,16 @@ fn sign_checkpoint(
     key_directory: &Path,
     output: &Path,
 ) -> anyhow::Result<()> {
-    let (keys, groups) = (
-        KeyDirectory(key_directory.to_owned()),
-        &consortium.get_configuration(checkpoint.base.next_epoch).groups,
-    );
-    let find_key = |(group, operator): (GroupId, &GroupConfiguration)| {
-        keys.find_operator_key(operator.get_operator_key()).map(|key| (group, key))
-    };
-    let (group, key) = (groups.iter_by_group().map(find_key).reduce(Result::or))
-        .context("the consortium has no groups")?
-        .with_context(|| format!("cannot sign for any group with {}", key_directory.display()))?;
-    let fingerprint = checkpoint.compute_fingerprint(consortium);
-    let signature = key.sign_digest(fingerprint);
-    let file = SignatureFile { group, checkpoint: fingerprint, signature };
+    let (keys, fingerprint) = (KeyDirectory(key_directory.to_owned()), checkpoint.compute_fingerprint(consortium));
+    let (mut file, mut own_group) = (SignatureFile { checkpoint: fingerprint, signatures: BTreeMap::new() }, None);
+    let versions = checkpoint.list_versions(consortium).into_values();
+    for (group, operator) in versions.flat_map(|version| version.groups.iter_by_group()) {
+        if let Ok(key) = keys.find_operator_key(operator.get_operator_key()) {
+            file.signatures.insert(key.get_public_key(), key.sign_digest(fingerprint));
+            own_group = Some(group);
+        }
+    }
+    let group = own_group.with_context(|| format!("{} has no readable key of a current operator", key_directory.display()))?;
     write_private_file(output, &toml::to_string(&file)?, IfExists::Replace)?;
     println!("signed for group {group}");
     Ok(())
@@ -213,12 +230,12 @@ async fn apply_checkpoint(
 ) -> anyhow::Result<()> {
     let checkpoint = read_checkpoint(path, &connection.consortium)?;
     let fingerprint = checkpoint.compute_fingerprint(&connection.consortium);
-    let read_signature = |path: &PathBuf| {
+    let mut signatures = BTreeMap::new();
+    for path in signature_paths {
         let file: SignatureFile = read_toml_file(path)?;
         ensure!(file.checkpoint == fingerprint, "{} signs another checkpoint", path.display());
-        Ok((file.group, file.signature))
-    };
-    let signatures = signature_paths.iter().map(read_signature).collect::<anyhow::Result<_>>()?;
+        signatures.extend(file.signatures);
+    }
     call_own_group(connection, ApplyCheckpoint(checkpoint.clone(), signatures)).await?;
     println!("the ledger continues at epoch {}", checkpoint.resume_epoch);
     Ok(())

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sodalis_protocol::agreement::{Certificate, Instance, Subject};
+use sodalis_protocol::config::Proposal;
 use sodalis_protocol::epoch::Record;
-use sodalis_protocol::ledger::{ChainHead, Entry};
+use sodalis_protocol::ledger::{ChainHead, UnsignedEntry};
 use sodalis_protocol::recovery::{CertifiedOutcome, Checkpoint, RecoveryRecord};
 use sodalis_protocol::restart::FenceRecord;
 use sodalis_protocol::{Digest, Epoch, GroupId, GroupSet};
@@ -49,6 +50,8 @@ const CHECKPOINTS: Disaster = Disaster { restore_count: 0, has_checkpoints: true
 struct RecoveryModel {
     protocol: ProtocolModel,
     disaster: Disaster,
+    /// Every operator has signed both, and a checkpoint may record either.
+    rival_versions: [Arc<Proposal>; 2],
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -82,6 +85,7 @@ impl RecoveryModel {
                     decision: Certificate { view, value, signatures: BTreeMap::new() },
                     manifest: (value.get_manifest_hash())
                         .map(|hash| self.protocol.manifests[&epoch][&hash].clone()),
+proposal: None,
                 };
                 for mut checkpoint in earlier.clone() {
                     checkpoint.outcomes.insert(epoch, outcome.clone());
@@ -92,21 +96,17 @@ impl RecoveryModel {
         checkpoints
     }
 
-    fn list_entries(&self, checkpoint: &Checkpoint) -> Vec<Entry> {
-        checkpoint.list_unsigned_entries().collect()
-    }
-
     fn list_approved_entries(&self, world: &World) -> BTreeSet<(Epoch, Digest)> {
         let (consortium, transcript) = (&self.protocol.consortium, &world.transcript);
-        let is_approved = |entry: &Entry| {
-            let quorum = entry.outcome.get_signature_count(consortium.get_latest().get_quorums());
+        let is_approved = |entry: &UnsignedEntry| {
+            let quorum = entry.get_signature_count(consortium.get_latest().get_quorums());
             let instance = Instance { epoch: entry.epoch, subject: Subject::Outcome };
             let statements = transcript.list_statements(instance);
             statements.filter(|it| it.content == Content::Approval(entry.hash)).count()
                 >= self.protocol.count_required_signers(quorum)
         };
         let chains = self.list_checkpoints(world, consortium.get_genesis());
-        let entries = chains.iter().flat_map(|chain| self.list_entries(chain));
+        let entries = chains.iter().flat_map(Checkpoint::list_unsigned_entries);
         entries.filter(is_approved).map(|entry| (entry.epoch, entry.hash)).collect()
     }
 
@@ -142,7 +142,11 @@ impl Model for RecoveryModel {
             }
             let base = group.state.get_head();
             if self.disaster.has_checkpoints && base.next_epoch < self.get_end_epoch() {
-                let checkpoints = self.list_checkpoints(world, base).into_iter();
+                let mut checkpoints = self.list_checkpoints(world, base);
+                let failures = checkpoints[0].clone();
+                let rivals = self.rival_versions.iter().cloned().map(Some);
+                checkpoints.extend(rivals.map(|proposal| Checkpoint { proposal, ..failures.clone() }));
+                let checkpoints = checkpoints.into_iter();
                 steps.extend(checkpoints.map(|it| RecoveryStep::Sign(id, Arc::new(it))));
             }
         }
@@ -166,7 +170,7 @@ impl Model for RecoveryModel {
                 if weakening != Some(Weakening::OutcomeCheck) {
                     state.world.groups[&id].state.check_checkpoint(&checkpoint).ok()?;
                 }
-                let entries = self.list_entries(&checkpoint).into_iter();
+                let entries = checkpoint.list_unsigned_entries();
                 let groups = signers.entry(entries.map(|it| (it.epoch, it.hash)).collect());
                 let groups = groups.or_default();
                 *groups = groups.with(id);
@@ -206,7 +210,10 @@ impl Model for RecoveryModel {
 }
 
 fn search_disaster(scenario: Scenario, disaster: Disaster) -> impl Checker<RecoveryModel> {
-    let model = RecoveryModel { protocol: ProtocolModel::new(scenario), disaster };
+    let protocol = ProtocolModel::new(scenario);
+    let create_version = |epoch| Proposal::new(protocol.consortium.get_latest().create_successor(epoch));
+    let rival_versions = [FIRST, FIRST + 1].map(|epoch| Arc::new(create_version(epoch)));
+    let model = RecoveryModel { protocol, disaster, rival_versions };
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} states in {disaster:?}, {scenario:?}", checker.unique_state_count());
     checker
