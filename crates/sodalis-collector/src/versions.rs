@@ -27,7 +27,9 @@ impl VersionFollower {
     pub fn open_on_host(host: Arc<dyn Host>, installed_path: PathBuf) -> anyhow::Result<Self> {
         let installed: Consortium = parse_file(&installed_path, str::parse)?;
         let restore = || match ignore_not_found(host.get_disk().read_file(STORED_PATH))? {
-            Some(bytes) => Ok(String::from_utf8(bytes)?.parse::<Consortium>()?.merge_file(&installed)?),
+            Some(bytes) => {
+                Ok(String::from_utf8(bytes)?.parse::<Consortium>()?.merge_file(&installed)?)
+            }
             None => anyhow::Ok(installed.clone()),
         };
         let history = restore()

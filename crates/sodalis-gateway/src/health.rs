@@ -119,8 +119,7 @@ impl Gateway {
     fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 16] {
         let is_absent = self.result_health.lock().is_absent;
         let root_zone_warning = self.result_health.lock().root_zone_warning.clone();
-        let contradiction =
-            self.ledger.get_contradiction();
+        let contradiction = self.ledger.get_contradiction();
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
             ("groups_unreachable", self.check_groups()),

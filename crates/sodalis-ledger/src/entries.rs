@@ -160,10 +160,15 @@ impl EntryStore {
     }
 
     /// Stores `entries`, and the `history` that they were verified with, in one durable transaction.
-    pub fn write_entries(&self, entries: &[Entry], history: &Consortium) -> Result<(), redb::Error> {
+    pub fn write_entries(
+        &self,
+        entries: &[Entry],
+        history: &Consortium,
+    ) -> Result<(), redb::Error> {
         self.commit_changes(|transaction| {
             if history.has_recorded_version() {
-                let (mut table, version) = (transaction.open_table(HISTORY)?, history.get_latest().version);
+                let (mut table, version) =
+                    (transaction.open_table(HISTORY)?, history.get_latest().version);
                 if table.get(version)?.is_none() {
                     table.pop_last()?;
                     table.insert(version, history.encode_file().as_str())?;

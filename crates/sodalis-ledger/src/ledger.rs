@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -290,10 +290,7 @@ impl Ledger {
 }
 
 impl Storage {
-    fn open_on_host(
-        host: Arc<dyn Host>,
-        consortium: SharedHistory,
-    ) -> Result<Self, LedgerError> {
+    fn open_on_host(host: Arc<dyn Host>, consortium: SharedHistory) -> Result<Self, LedgerError> {
         let bodies = BodyStore::open_on_disk(host.get_disk())?;
         let (entries, head) = (Mutex::default(), watch::Sender::default());
         let epoch_seconds = consortium.borrow().get_latest().timing.epoch_seconds;

@@ -35,4 +35,6 @@ pub use participant::Participant;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
 pub use size_limit::{RetentionStatus, SizeLimit};
-pub use versions::{STORED_CONSORTIUM_FILE, SharedHistory, VersionStore, extend_history, poll_versions};
+pub use versions::{
+    STORED_CONSORTIUM_FILE, SharedHistory, VersionStore, extend_history, poll_versions,
+};

@@ -47,14 +47,9 @@ impl Participant {
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
         let host = SystemHost::open_directory(data_directory)?;
         let _directory_lock = sodalis_host::lock_directory(data_directory)?;
-        let versions = VersionStore::open_on_host(host.clone(), installed)
-            .with_context(|| {
-                format!(
-                    "cannot use {} with {}",
-                    consortium_path.display(),
-                    data_directory.display()
-                )
-            })?;
+        let versions = VersionStore::open_on_host(host.clone(), installed).with_context(|| {
+            format!("cannot use {} with {}", consortium_path.display(), data_directory.display())
+        })?;
         let transport = TlsTransport::open_with_keys(
             key_directory,
             versions.watch_consortium(),

@@ -172,12 +172,15 @@ impl Follower {
     /// lack something, so that one cannot spend this gateway's uplink. Returns `None` after a failure.
     pub(crate) async fn upload_omitted_results(&self) -> Option<()> {
         let Self { ledger, client, .. } = self;
-        let (end_epoch, peer_index) = (ledger.get_head().next_epoch, ledger.host.generate_public_random());
+        let (end_epoch, peer_index) =
+            (ledger.get_head().next_epoch, ledger.host.generate_public_random());
         let mut first_epoch = Epoch(0);
         loop {
             let query_group = async |group| {
-                let (peer, request) = (self.select_peer(group, peer_index)?, GetOmissions { end_epoch });
-                let omissions = client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()??;
+                let (peer, request) =
+                    (self.select_peer(group, peer_index)?, GetOmissions { end_epoch });
+                let omissions =
+                    client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()??;
                 Some(ledger.find_omitted_range(omissions, first_epoch..end_epoch).zip(Some(peer)))
             };
             let answers = join_all(ledger.get_groups().into_iter().map(query_group)).await;
@@ -310,13 +313,19 @@ mod tests {
         ledger.append_entries(vec![entry.clone()]).await.unwrap();
         let forged_entry = Entry { previous_hash: entry.get_head().hash, ..entry.clone() };
         let upload_entry = |entry: &Entry| {
-            let request =
-                RestoreResults { next_epoch: entry.epoch + 1, versions: Vec::new(), entries: vec![entry.clone()] };
+            let request = RestoreResults {
+                next_epoch: entry.epoch + 1,
+                versions: Vec::new(),
+                entries: vec![entry.clone()],
+            };
             ledger.clone().receive_results(get_member(0), request, vec![body.clone()])
         };
         upload_entry(&forged_entry).await.unwrap_err();
-        let request =
-            RestoreResults { next_epoch: entry.epoch + 1, versions: Vec::new(), entries: vec![entry.clone(); 2] };
+        let request = RestoreResults {
+            next_epoch: entry.epoch + 1,
+            versions: Vec::new(),
+            entries: vec![entry.clone(); 2],
+        };
         let upload = ledger.clone().receive_results(get_member(0), request, vec![body.clone(); 2]);
         upload.await.expect_err("a repeated entry was accepted");
         upload_entry(&entry).await.unwrap();
@@ -332,7 +341,8 @@ mod tests {
         let job = ledger.run_job_for_party(get_member(0), move |_| receiver.recv());
         assert!(job.now_or_never().is_none());
         let upload_nothing = |index| {
-            let request = RestoreResults { next_epoch: Epoch(0), versions: Vec::new(), entries: Vec::new() };
+            let request =
+                RestoreResults { next_epoch: Epoch(0), versions: Vec::new(), entries: Vec::new() };
             ledger.clone().receive_results(get_member(index), request, Vec::new())
         };
         upload_nothing(1).await.unwrap();

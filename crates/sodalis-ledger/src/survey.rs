@@ -9,9 +9,9 @@ use sodalis_net::{Client, Peer};
 use sodalis_protocol::{Epoch, GroupSet, Party};
 
 use crate::Ledger;
-use crate::versions::fetch_recorded_versions;
 use crate::follower::Follower;
 use crate::service::{GetInventory, Inventory};
+use crate::versions::fetch_recorded_versions;
 
 /// A peer that does not answer may have any result, and one whose ledger ends earlier may still get
 /// it, until a download has stalled for this long.

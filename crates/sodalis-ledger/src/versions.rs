@@ -88,7 +88,11 @@ impl VersionStore {
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
-        registry.register("configuration_version", "The newest known version", self.version.clone());
+        registry.register(
+            "configuration_version",
+            "The newest known version",
+            self.version.clone(),
+        );
     }
 
     pub fn add_routes(&self, router: &mut Router) {

@@ -14,8 +14,8 @@ use crate::config::{
 };
 use crate::epoch::{GroupState, Record, Roster, RosterNode};
 use crate::ledger::{
-    AbortReason, ChainHead, Contribution, Decision, Entry, EntryApproval, Manifest, Outcome, Vote,
-    UnsignedEntry,
+    AbortReason, ChainHead, Contribution, Decision, Entry, EntryApproval, Manifest, Outcome,
+    UnsignedEntry, Vote,
 };
 use crate::{
     Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Name, Party, PerGroup, Signed,

@@ -43,9 +43,7 @@ impl NodeContext {
     /// Succeeds if the node is ready, live and not demoted, its ledger is current, and it knows live
     /// nodes of two other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
-        if let Some(contradiction) =
-            self.ledger.get_contradiction()
-        {
+        if let Some(contradiction) = self.ledger.get_contradiction() {
             return Err(CallError::Unavailable(contradiction));
         }
         let state = self.get_current_state()?;

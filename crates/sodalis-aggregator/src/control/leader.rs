@@ -148,8 +148,7 @@ async fn propose_records(
             true => std::mem::take(&mut *conflicts.lock()),
             false => Vec::new(),
         };
-        if let Some((unix_millis, limited_millis)) = times
-        {
+        if let Some((unix_millis, limited_millis)) = times {
             let status = context.replica.get_status();
             // The first roster precedes any contact with another group.
             let roster_millis = if limited_millis == 0 { unix_millis } else { limited_millis };

@@ -62,8 +62,8 @@ fn find_epoch_to_announce(
         consortium.get_start_millis(epoch) + configuration.timing.get_epoch_millis() / 2;
     let has_missed_previous =
         state.is_sealed(epoch.get_previous()?) || unix_millis >= midpoint_millis;
-    let is_eligible =
-        configuration.members.contains_key(member) && state.get_window(&consortium).contains(&epoch);
+    let is_eligible = configuration.members.contains_key(member)
+        && state.get_window(&consortium).contains(&epoch);
     (is_eligible && has_missed_previous && !state.is_expected(epoch, member)).then_some(epoch)
 }
 

@@ -94,7 +94,8 @@ async fn propose_checkpoint(
 ) -> Result<(Checkpoint, GroupSet), CallError> {
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());
     let unix_millis = context.get_group_millis()?;
-    let mut checkpoint = Checkpoint { proposal, ignored_members, ..Checkpoint::new(state.get_head()) };
+    let mut checkpoint =
+        Checkpoint { proposal, ignored_members, ..Checkpoint::new(state.get_head()) };
     check_gateways(&context, &checkpoint).await?;
     let query_group = async |group| {
         query_nodes(&context, group).await.into_iter().map(move |(report, _)| (group, report))

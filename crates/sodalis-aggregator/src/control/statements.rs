@@ -133,7 +133,11 @@ async fn receive_certificates(
     set: &StatementSet,
 ) {
     let state = context.replica.get_state();
-    let certificates = store.borrow().select_new_certificates(&set.certificates, &state, &context.get_consortium());
+    let certificates = store.borrow().select_new_certificates(
+        &set.certificates,
+        &state,
+        &context.get_consortium(),
+    );
     for certificate in certificates {
         if let Err(error) = context.verify_certificate(certificate.clone()).await {
             return tracing::debug!(%error, "another group has sent an invalid certificate");

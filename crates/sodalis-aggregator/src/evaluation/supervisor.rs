@@ -166,7 +166,10 @@ impl Evaluation {
         let last_open_epoch = state.get_open_epochs().keys().next_back();
         let end = first_distant_epoch.max(last_open_epoch.map_or(Epoch(0), |last| *last + 1));
         let (mut epochs, mut has_late_evaluation) = (Vec::new(), false);
-        for epoch in (state.get_window(&consortium).start.0..state.get_window(&consortium).end.min(end).0).map(Epoch) {
+        for epoch in (state.get_window(&consortium).start.0
+            ..state.get_window(&consortium).end.min(end).0)
+            .map(Epoch)
+        {
             let configuration_hash = consortium.get_configuration_hash(epoch);
             let timing = consortium.get_configuration(epoch).timing;
             let open = state.get_open_epochs().get(&epoch);

@@ -52,7 +52,12 @@ pub(super) struct VersionOffers(PerGroup<Option<Digest>>);
 impl VersionOffers {
     /// Appends the valid `versions` that `group` has served. Unrecorded ones need a second group, because
     /// one group may keep such a version that the others have refused.
-    pub fn add_offer(&mut self, group: GroupId, versions: &[SignedConfiguration], history: &SharedHistory) {
+    pub fn add_offer(
+        &mut self,
+        group: GroupId,
+        versions: &[SignedConfiguration],
+        history: &SharedHistory,
+    ) {
         let hash = versions.last().map(|last| last.configuration.compute_hash());
         self.0[group] = hash;
         let is_trusted = versions.iter().all(|version| version.record.is_some())

@@ -79,7 +79,9 @@ impl Value {
         match (self, result, fingerprint) {
             (Self::Manifest(_), ..) => self,
             (_, result, Some(fingerprint)) => Self::WithVersion { result, fingerprint },
-            (_, Some((manifest_hash, body_hash)), None) => Self::Result { manifest_hash, body_hash },
+            (_, Some((manifest_hash, body_hash)), None) => {
+                Self::Result { manifest_hash, body_hash }
+            }
             (_, None, None) => Self::Failure,
         }
     }

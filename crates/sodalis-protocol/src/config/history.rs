@@ -108,7 +108,8 @@ impl Consortium {
     ) -> Result<Self, ConfigurationError> {
         let mut extended = self.clone();
         for offered in versions {
-            if extended.find_version(offered.configuration.version) != Some(&offered.configuration) {
+            if extended.find_version(offered.configuration.version) != Some(&offered.configuration)
+            {
                 extended.push_version(offered.clone())?;
             }
         }
@@ -132,7 +133,8 @@ impl Consortium {
 
     /// Appends the version that `entry` records, unless it has none or this history has it already.
     pub fn apply_entry(&mut self, entry: &Entry) -> Result<(), ConfigurationError> {
-        let Some(Proposal { configuration, signatures }) = entry.proposal.as_deref().cloned() else {
+        let Some(Proposal { configuration, signatures }) = entry.proposal.as_deref().cloned()
+        else {
             return Ok(());
         };
         let record = VersionRecord {
@@ -142,7 +144,11 @@ impl Consortium {
         };
         let first_epoch = self.get_window_end(entry.epoch);
         let configuration = Configuration { first_epoch, ..configuration };
-        self.append_version(SignedConfiguration { signatures: None, configuration, record: Some(record) })
+        self.append_version(SignedConfiguration {
+            signatures: None,
+            configuration,
+            record: Some(record),
+        })
     }
 
     /// Returns the first epoch of a version that the entry of `epoch` records. A ledger that ends before
@@ -190,7 +196,8 @@ impl Consortium {
     fn push_version(&mut self, version: SignedConfiguration) -> Result<(), ConfigurationError> {
         let configuration = &version.configuration;
         let hash = if let Some(entry) = version.find_entry() {
-            self.verify_record(configuration, &entry).map_err(|it| configuration.create_error(it))?;
+            self.verify_record(configuration, &entry)
+                .map_err(|it| configuration.create_error(it))?;
             configuration.compute_hash()
         } else if self.has_recorded_version() {
             return Err(configuration.create_error("no ledger entry records it".to_owned()));
@@ -198,7 +205,9 @@ impl Consortium {
             configuration.check_successor_of((!self.versions.is_empty()).then_some(self))?;
             match version.signatures {
                 Some(_) => self.verify_signatures(&version)?,
-                None => self.find_signed_base(configuration).map(|_| configuration.compute_hash())?,
+                None => {
+                    self.find_signed_base(configuration).map(|_| configuration.compute_hash())?
+                }
             }
         };
         self.versions.push(version);
@@ -219,7 +228,9 @@ impl Consortium {
         }
         if !entry.proposal.as_ref().is_some_and(|it| self.can_record(it, entry.epoch)) {
             let (epoch, latest) = (entry.epoch, self.get_latest().version);
-            return Err(format!("the entry of epoch {epoch} cannot record it after version {latest}"));
+            return Err(format!(
+                "the entry of epoch {epoch} cannot record it after version {latest}"
+            ));
         }
         Ok(())
     }
@@ -337,7 +348,8 @@ impl Consortium {
 
     /// Returns the contents of `consortium.toml`, which [`FromStr`] reads.
     pub fn encode_file(&self) -> String {
-        let format = self.versions.iter().map(SignedConfiguration::get_file_format).fold(1, u32::max);
+        let format =
+            self.versions.iter().map(SignedConfiguration::get_file_format).fold(1, u32::max);
         let file = ConsortiumFile { format, versions: self.versions.clone() };
         toml::to_string(&file).expect("a configuration is representable in TOML")
     }

@@ -30,9 +30,9 @@ mod state;
 mod statement_store;
 mod statements;
 mod timeline;
-mod version_recording;
 pub mod version1;
 pub mod version2;
+mod version_recording;
 
 pub use admission::EvaluationQueue;
 pub use delays::{DelayCause, DelayDetector};

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{LocalVote, Participation};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, AgreementState, Subject, Value};
-use crate::ledger::{Contribution, Contributors, Manifest, Outcome, UnsignedEntry, Vote};
 use crate::config::Proposal;
+use crate::ledger::{Contribution, Contributors, Manifest, Outcome, UnsignedEntry, Vote};
 use crate::{Digest, Name, Signed};
 
 /// Verified certificates by member and submission id.
@@ -90,7 +90,8 @@ impl EpochState {
             Value::Result { .. } => value.get_manifest_hash() == self.decided_manifest_hash,
             Value::Failure => !self.failure_votes.is_empty(),
             Value::WithVersion { fingerprint, .. } => {
-                self.versions.contains_key(&fingerprint) && self.has_content(value.replace_version(None))
+                self.versions.contains_key(&fingerprint)
+                    && self.has_content(value.replace_version(None))
             }
         }
     }

@@ -39,7 +39,10 @@ impl Planner<'_> {
             if let Some(body_hash) = value.get_body_hash().filter(|_| !rules.is_stored(value)) {
                 let holders = self.list_other_groups(epoch).into_iter().filter(|&group| {
                     let prepares = [&statements[group].input, &statements[group].prepare];
-                    prepares.into_iter().flatten().any(|it| it.phase.0.get_body_hash() == Some(body_hash))
+                    prepares
+                        .into_iter()
+                        .flatten()
+                        .any(|it| it.phase.0.get_body_hash() == Some(body_hash))
                 });
                 plan.missing_bodies.insert((epoch, body_hash), holders.collect());
             }
@@ -95,7 +98,9 @@ struct OutcomeRules<'a> {
 /// no two are for the same result. The versions that votes carry make no difference.
 fn list_valid_outcomes(votes: &[SignedPhase<Prepare>], quorums: Quorums) -> Vec<Value> {
     let mut counts = BTreeMap::<Value, usize>::new();
-    votes.iter().for_each(|vote| *counts.entry(vote.phase.0.replace_version(None)).or_default() += 1);
+    votes
+        .iter()
+        .for_each(|vote| *counts.entry(vote.phase.0.replace_version(None)).or_default() += 1);
     let abort_count = counts.remove(&Value::Failure).unwrap_or(0);
     let failure = (abort_count + counts.len() >= quorums.failure).then_some(Value::Failure);
     counts.retain(|_, count| *count >= quorums.one_honest);
@@ -113,7 +118,8 @@ impl<'a> OutcomeRules<'a> {
         let mut rules = Self { planner, epoch, open, votes, valid_values: Vec::new() };
         let statements = planner.store.get_instance(instance, planner.consortium);
         let inputs = Vec::from_iter(statements.iter_values().filter_map(|it| it.input.clone()));
-        let version = planner.choose_version(planner.state, epoch).map(|it| it.compute_fingerprint());
+        let version =
+            planner.choose_version(planner.state, epoch).map(|it| it.compute_fingerprint());
         // Two of three groups can only decide a failure without a version, so that stays a candidate.
         let add_version = |value: Value| version.map(|_| value.replace_version(version));
         rules.valid_values = (list_valid_outcomes(&inputs, rules.get_quorums()).into_iter())
@@ -192,7 +198,8 @@ impl ValueRules for OutcomeRules<'_> {
         let Some(outcome) = self.open.find_outcome(value) else { return false };
         let version = value.get_version_fingerprint();
         // An entry that an earlier release approved is a permanent lock.
-        (self.open.unsigned_entry.as_ref()).is_none_or(|it| it.outcome == outcome && version.is_none())
+        (self.open.unsigned_entry.as_ref())
+            .is_none_or(|it| it.outcome == outcome && version.is_none())
             && version.is_none_or(|it| self.planner.find_version(self.epoch, it).is_some())
             && match &outcome {
                 Outcome::Published { manifest, .. } | Outcome::Withheld { manifest } => {

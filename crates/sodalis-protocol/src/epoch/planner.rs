@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    EpochState, EvaluationQueue, GroupState, MissingBodies, Record, StatementStore,
-    ViewTimers,
+    EpochState, EvaluationQueue, GroupState, MissingBodies, Record, StatementStore, ViewTimers,
 };
 use crate::ledger::{Entry, Outcome};
 use crate::{Consortium, Epoch, GroupId, GroupSet};
@@ -112,7 +111,8 @@ impl Planner<'_> {
         let signatures = BTreeMap::from_iter(signatures);
         let is_failed = unsigned.outcome == Outcome::Failed;
         let votes = if is_failed { open.failure_votes.clone() } else { Vec::new() };
-        (signatures.len() == signature_count).then(|| unsigned.clone().into_entry(signatures, votes))
+        (signatures.len() == signature_count)
+            .then(|| unsigned.clone().into_entry(signatures, votes))
     }
 
     /// Returns whether a successor inherits `epoch` from `group`.

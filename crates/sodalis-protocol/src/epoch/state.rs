@@ -202,7 +202,12 @@ impl GroupState {
                 && let Some(value) = open.outcome_agreement.get_decided_value()
                 && let Some(outcome) = open.find_outcome(value)
             {
-                let entry = UnsignedEntry::new(epoch, previous_hash, outcome, open.find_version(value).cloned());
+                let entry = UnsignedEntry::new(
+                    epoch,
+                    previous_hash,
+                    outcome,
+                    open.find_version(value).cloned(),
+                );
                 Arc::make_mut(open).unsigned_entry = Some(entry);
             }
             epoch = epoch + 1;

@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    EpochState, FinalEpoch, GroupState, LocalVote, Participation, Record, Roster,
-};
+use super::{EpochState, FinalEpoch, GroupState, LocalVote, Participation, Record, Roster};
 use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome, UnsignedEntry, Vote};
 use crate::rpc::{DecodeError, decode_value};
 use crate::version2::PerGroup;
@@ -253,7 +251,16 @@ impl GroupState {
             }
             AbbreviatedRecord::Adopt { epoch, previous_hash, hash, signatures } => {
                 let (outcome, votes) = (self.open_epochs.get(&epoch)?.find_voted_result()?, vec![]);
-                Record::Adopt(Entry { epoch, previous_hash, outcome, proposal: None, hash, signatures, votes, checkpoint: None })
+                Record::Adopt(Entry {
+                    epoch,
+                    previous_hash,
+                    outcome,
+                    proposal: None,
+                    hash,
+                    signatures,
+                    votes,
+                    checkpoint: None,
+                })
             }
         })
     }

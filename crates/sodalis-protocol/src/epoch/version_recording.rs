@@ -23,7 +23,11 @@ impl Planner<'_> {
     }
 
     /// Returns the fully signed proposal of the group's pool, if the entry of `epoch` should record it.
-    pub(super) fn choose_version(&self, state: &GroupState, epoch: Epoch) -> Option<&Arc<Proposal>> {
+    pub(super) fn choose_version(
+        &self,
+        state: &GroupState,
+        epoch: Epoch,
+    ) -> Option<&Arc<Proposal>> {
         let first_epoch = self.consortium.get_window_end(epoch);
         (self.state.get_proposals().find_signed(self.consortium.get_latest(), first_epoch))
             .filter(|proposal| self.supports_version(state, epoch, proposal))
@@ -31,7 +35,12 @@ impl Planner<'_> {
 
     /// Returns whether the group supports `proposal` in an outcome that is not locked. It supports none in
     /// an overdue epoch, because that version would govern epochs that have closed.
-    pub(super) fn supports_version(&self, state: &GroupState, epoch: Epoch, proposal: &Proposal) -> bool {
+    pub(super) fn supports_version(
+        &self,
+        state: &GroupState,
+        epoch: Epoch,
+        proposal: &Proposal,
+    ) -> bool {
         let window = state.get_window(self.consortium);
         window.start == epoch
             && self.consortium.get_epoch_at(self.unix_millis).max(epoch) < window.end

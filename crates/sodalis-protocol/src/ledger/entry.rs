@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::outcome::EncodedOutcome;
+use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
 use crate::config::Proposal;
 use crate::quorum::Quorums;
-use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
 use crate::recovery::CheckpointProof;
 use crate::{
     Consortium, Digest, Epoch, GroupId, Party, Signature, SignatureError, Signed, Statement,
@@ -50,16 +50,28 @@ impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
     fn from(encoded: EncodedEntry<EncodedOutcome<'_>>) -> Self {
         let EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes } = encoded;
         let (proposal, checkpoint) = match &outcome {
-            EncodedOutcome::Extended { proposal, checkpoint, .. } => (proposal.clone(), checkpoint.clone()),
+            EncodedOutcome::Extended { proposal, checkpoint, .. } => {
+                (proposal.clone(), checkpoint.clone())
+            }
             _ => (None, None),
         };
-        Self { epoch, previous_hash, outcome: outcome.into(), proposal, hash, signatures, votes, checkpoint }
+        Self {
+            epoch,
+            previous_hash,
+            outcome: outcome.into(),
+            proposal,
+            hash,
+            signatures,
+            votes,
+            checkpoint,
+        }
     }
 }
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint } = self.clone();
+        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint } =
+            self.clone();
         if proposal.is_none() && checkpoint.is_none() {
             return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }
                 .serialize(output);
@@ -159,8 +171,12 @@ impl Entry {
     /// Checks everything except the entry's position in the chain.
     pub fn verify_signatures(&self, consortium: &Consortium) -> Result<(), EntryError> {
         let (epoch, status) = (self.epoch, self.outcome.get_status());
-        let unsigned =
-            UnsignedEntry::new(epoch, self.previous_hash, self.outcome.clone(), self.proposal.clone());
+        let unsigned = UnsignedEntry::new(
+            epoch,
+            self.previous_hash,
+            self.outcome.clone(),
+            self.proposal.clone(),
+        );
         if self.hash != unsigned.hash {
             return Err(EntryError::Hash { epoch });
         }
@@ -171,11 +187,10 @@ impl Entry {
         }
         if let Some(proof) = &self.checkpoint {
             proof.verify_entry(self, consortium.get_configuration(epoch))?;
-return self.verify_proposal(consortium);
+            return self.verify_proposal(consortium);
         }
         let quorums = consortium.get_configuration(epoch).get_quorums();
-        let (expected, received) =
-            (unsigned.get_signature_count(quorums), self.signatures.len());
+        let (expected, received) = (unsigned.get_signature_count(quorums), self.signatures.len());
         if received != expected {
             return Err(EntryError::SignatureCount { epoch, status, expected, received });
         }
@@ -199,7 +214,11 @@ return self.verify_proposal(consortium);
         let create_error = |cause| EntryError::Version { epoch: self.epoch, cause };
         let parent = (consortium.find_base(&proposal.configuration))
             .ok_or_else(|| create_error("its parent is unknown".to_owned()))?;
-        let verify = if self.checkpoint.is_some() { Proposal::verify_for_checkpoint } else { Proposal::verify };
+        let verify = if self.checkpoint.is_some() {
+            Proposal::verify_for_checkpoint
+        } else {
+            Proposal::verify
+        };
         verify(proposal, parent).map_err(|error| create_error(error.to_string()))
     }
 

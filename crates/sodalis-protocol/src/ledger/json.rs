@@ -66,7 +66,10 @@ pub struct RecordedVersion {
 
 impl RecordedVersion {
     fn from_proposal(proposal: &Proposal) -> Self {
-        Self { version: proposal.configuration.version, fingerprint: proposal.compute_fingerprint() }
+        Self {
+            version: proposal.configuration.version,
+            fingerprint: proposal.compute_fingerprint(),
+        }
     }
 
     fn find_proposal(self, consortium: &Consortium) -> Result<Arc<Proposal>, String> {
@@ -234,7 +237,8 @@ impl EpochResult {
         };
         let Self { epoch, previous_hash, hash, signatures, votes, checkpoint, .. } = self;
         let proposal = self.recorded_version.map(|it| it.find_proposal(consortium)).transpose()?;
-        let entry = Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint };
+        let entry =
+            Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint };
         if entry.get_failure_reason() != self.reason {
             return Err("reason does not follow from the attached votes".into());
         }

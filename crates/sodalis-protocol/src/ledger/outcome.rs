@@ -108,13 +108,27 @@ pub enum Outcome {
 /// 0.1.0, so its entries need no conversion and keep their signatures.
 #[derive(Serialize, Deserialize)]
 pub(super) enum EncodedOutcome<'a> {
-    Published { manifest: BasicManifest<'a>, body_hash: Digest },
-    Withheld { manifest: BasicManifest<'a> },
+    Published {
+        manifest: BasicManifest<'a>,
+        body_hash: Digest,
+    },
+    Withheld {
+        manifest: BasicManifest<'a>,
+    },
     Failed,
-    PublishedWithGaps { manifest: Arc<Manifest>, body_hash: Digest },
-    WithheldWithGaps { manifest: Arc<Manifest> },
+    PublishedWithGaps {
+        manifest: Arc<Manifest>,
+        body_hash: Digest,
+    },
+    WithheldWithGaps {
+        manifest: Arc<Manifest>,
+    },
     /// Also holds the fields that release 0.4.0 added to an entry. It is not hashed in this form.
-    Extended { result: Option<(Arc<Manifest>, Option<Digest>)>, proposal: Option<Arc<Proposal>>, checkpoint: Option<CheckpointProof> },
+    Extended {
+        result: Option<(Arc<Manifest>, Option<Digest>)>,
+        proposal: Option<Arc<Proposal>>,
+        checkpoint: Option<CheckpointProof>,
+    },
 }
 
 /// A [`Manifest`] without gaps.
@@ -142,8 +156,12 @@ impl From<EncodedOutcome<'_>> for Outcome {
             Withheld { manifest } => Self::Withheld { manifest: manifest.into() },
             Failed | Extended { result: None, .. } => Self::Failed,
             PublishedWithGaps { manifest, body_hash }
-            | Extended { result: Some((manifest, Some(body_hash))), .. } => Self::Published { manifest, body_hash },
-            WithheldWithGaps { manifest } | Extended { result: Some((manifest, None)), .. } => Self::Withheld { manifest },
+            | Extended { result: Some((manifest, Some(body_hash))), .. } => {
+                Self::Published { manifest, body_hash }
+            }
+            WithheldWithGaps { manifest } | Extended { result: Some((manifest, None)), .. } => {
+                Self::Withheld { manifest }
+            }
         }
     }
 }

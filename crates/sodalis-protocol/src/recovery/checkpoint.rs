@@ -11,7 +11,9 @@ use crate::config::Proposal;
 use crate::epoch::GroupState;
 use crate::ledger::{ChainHead, Entry, Manifest, Outcome, UnsignedEntry};
 use crate::restart::FENCE_MARGIN_MILLIS;
-use crate::{Configuration, Consortium, Digest, Epoch, GroupId, GroupSet, Name, PublicKey, Signature};
+use crate::{
+    Configuration, Consortium, Digest, Epoch, GroupId, GroupSet, Name, PublicKey, Signature,
+};
 
 /// Continues the ledger from `base` until `resume_epoch`. Every epoch without an outcome fails.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,9 +88,12 @@ impl CertifiedOutcome {
             (self.decision.value, Instance { epoch, subject: Subject::Outcome });
         let relayed =
             InstanceStatements { decision: Some(self.decision.clone()), ..Default::default() };
-        let is_signed = |it: &Proposal| consortium.find_base(&it.configuration).is_some_and(|parent| it.verify(parent).is_ok());
+        let is_signed = |it: &Proposal| {
+            consortium.find_base(&it.configuration).is_some_and(|parent| it.verify(parent).is_ok())
+        };
         !matches!(value, Value::Manifest(_))
-            && value.get_version_fingerprint() == self.proposal.as_ref().map(|it| it.compute_fingerprint())
+            && value.get_version_fingerprint()
+                == self.proposal.as_ref().map(|it| it.compute_fingerprint())
             && self.proposal.as_deref().is_none_or(is_signed)
             && value.get_manifest_hash() == self.manifest.as_ref().map(|it| it.compute_hash())
             && self.decision.signatures.keys().next().is_some_and(|&signer| {
@@ -103,7 +108,7 @@ impl RecoveryReport {
             let decision = open.outcome_agreement.decision.clone()?;
             let manifest = decision.value.get_manifest_hash().and(open.find_decided_manifest());
             let proposal = open.find_version(decision.value).cloned();
-Some((epoch, CertifiedOutcome { decision, manifest: manifest.cloned(), proposal }))
+            Some((epoch, CertifiedOutcome { decision, manifest: manifest.cloned(), proposal }))
         });
         let (head, is_suspended) = (state.get_head(), state.is_suspended());
         Self { head, is_suspended, outcomes: outcomes.collect() }
@@ -127,14 +132,17 @@ impl Checkpoint {
     ) -> Result<GroupSet, CheckpointError> {
         let (mut groups, mut ready_groups) = <(GroupSet, GroupSet)>::default();
         for (group, RecoveryReport { head, is_suspended, mut outcomes }) in reports {
-            if self.get_replaced_group() != Some(group) { groups = groups.with(group); }
+            if self.get_replaced_group() != Some(group) {
+                groups = groups.with(group);
+            }
             if is_suspended && head == self.base {
                 ready_groups = ready_groups.with(group);
             }
             for (epoch, outcome) in outcomes.split_off(&self.base.next_epoch) {
                 if !self.outcomes.contains_key(&epoch) && outcome.is_valid(epoch, consortium) {
                     self.outcomes.insert(epoch, outcome);
-                    self.resume_epoch = self.resume_epoch.max(epoch + 1 + u64::from(self.proposal.is_some()));
+                    self.resume_epoch =
+                        self.resume_epoch.max(epoch + 1 + u64::from(self.proposal.is_some()));
                 }
             }
         }
@@ -172,7 +180,9 @@ impl Checkpoint {
         let Some(proposal) = &self.proposal else { return Ok(()) };
         let last_epoch = Epoch(self.resume_epoch.0 - 1);
         if self.outcomes.iter().any(|(&epoch, it)| epoch == last_epoch || it.proposal.is_some()) {
-            return Err("the groups have decided another; first apply a checkpoint without one".into());
+            return Err(
+                "the groups have decided another; first apply a checkpoint without one".into()
+            );
         }
         proposal.verify_for_checkpoint(consortium.get_latest()).map_err(|it| it.to_string())?;
         (consortium.can_record(proposal, last_epoch).then_some(()))
@@ -189,7 +199,10 @@ impl Checkpoint {
         epochs.scan(self.base.hash, |previous_hash, epoch| {
             let (outcome, proposal) = match self.outcomes.get(&epoch) {
                 Some(kept) => (kept.get_outcome(), kept.proposal.clone()),
-                None => (Outcome::Failed, self.proposal.clone().filter(|_| epoch + 1 == self.resume_epoch)),
+                None => (
+                    Outcome::Failed,
+                    self.proposal.clone().filter(|_| epoch + 1 == self.resume_epoch),
+                ),
             };
             let entry = UnsignedEntry::new(epoch, *previous_hash, outcome, proposal);
             *previous_hash = entry.hash;
@@ -198,8 +211,12 @@ impl Checkpoint {
     }
 
     /// Returns the versions whose operators sign, by their first epoch.
-    pub fn list_versions<'a>(&'a self, consortium: &'a Consortium) -> BTreeMap<Epoch, &'a Configuration> {
-        let known = consortium.list_versions_from(self.base.next_epoch).map(|it| (it.first_epoch, it));
+    pub fn list_versions<'a>(
+        &'a self,
+        consortium: &'a Consortium,
+    ) -> BTreeMap<Epoch, &'a Configuration> {
+        let known =
+            consortium.list_versions_from(self.base.next_epoch).map(|it| (it.first_epoch, it));
         let kept = self.outcomes.iter().filter_map(|(&epoch, outcome)| {
             Some((consortium.get_window_end(epoch), &outcome.proposal.as_ref()?.configuration))
         });
@@ -214,11 +231,21 @@ impl Checkpoint {
     ) -> impl Iterator<Item = Entry> {
         let tree = MerkleTree::new(self.list_unsigned_entries().map(|it| it.hash).collect());
         let operators = self.list_versions(consortium).into_iter();
-        let operators = BTreeMap::from_iter(operators.map(|(epoch, it)| (epoch, it.groups.map_values(|group| group.get_operator_key()))));
+        let operators =
+            BTreeMap::from_iter(operators.map(|(epoch, it)| {
+                (epoch, it.groups.map_values(|group| group.get_operator_key()))
+            }));
         self.list_unsigned_entries().enumerate().map(move |(index, entry)| {
-            let keys = operators.range(..=entry.epoch).next_back().into_iter().flat_map(|(_, keys)| keys.iter_by_group());
+            let keys = operators
+                .range(..=entry.epoch)
+                .next_back()
+                .into_iter()
+                .flat_map(|(_, keys)| keys.iter_by_group());
             let signatures = keys.filter_map(|(group, key)| Some((group, *signatures.get(key)?)));
-            let proof = CheckpointProof { replaced_group: self.get_replaced_group(), path: tree.get_path(index) };
+            let proof = CheckpointProof {
+                replaced_group: self.get_replaced_group(),
+                path: tree.get_path(index),
+            };
             Entry { checkpoint: Some(proof), ..entry.into_entry(signatures.collect(), Vec::new()) }
         })
     }

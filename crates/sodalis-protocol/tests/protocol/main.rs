@@ -1,6 +1,7 @@
 //! Tests of the public interface.
 
 mod agreement;
+mod checkpoints;
 mod configuration;
 mod epoch_rules;
 mod group;

@@ -57,7 +57,8 @@ impl Cluster {
     ) -> BTreeMap<PublicKey, Signature> {
         let fingerprint = checkpoint.compute_fingerprint(&self.shared.consortium);
         let get_keys = [TestConsortium::get_first_key, TestConsortium::get_rotated_key];
-        let keys = groups.iter().flat_map(|&group| get_keys.map(|get_key| get_key(&Party::Group(group))));
+        let keys =
+            groups.iter().flat_map(|&group| get_keys.map(|get_key| get_key(&Party::Group(group))));
         keys.map(|key| (key.get_public_key(), key.sign_digest(fingerprint))).collect()
     }
 

@@ -58,11 +58,7 @@ impl Replay {
             });
         }
         let host = SystemHost::open_directory(&cluster.get_path().join("replay"))?;
-        Ok(Self {
-            consortium,
-            submitters,
-            ledger: Ledger::open_on_host(host, history).await?,
-        })
+        Ok(Self { consortium, submitters, ledger: Ledger::open_on_host(host, history).await? })
     }
 
     /// Submits every epoch of `recording`, and writes the verified results to `output`.

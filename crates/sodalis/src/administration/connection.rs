@@ -83,12 +83,14 @@ impl Connection {
     /// Uses the history in the process's data directory, with the recorded versions of its installed one.
     pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
-        let mut consortium = parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
+        let mut consortium =
+            parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
         let data_directory = config_path.with_file_name(config.data_directory);
         let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
         if stored_path.exists() {
-            consortium = (parse_file(&stored_path, str::parse::<Consortium>)?.merge_file(&consortium))
-                .with_context(|| stored_path.display().to_string())?;
+            consortium = (parse_file(&stored_path, str::parse::<Consortium>)?
+                .merge_file(&consortium))
+            .with_context(|| stored_path.display().to_string())?;
         }
         let consortium = Arc::new(consortium);
         let trusted_history = SharedHistory::new(consortium.clone());

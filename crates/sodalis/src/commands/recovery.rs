@@ -158,7 +158,10 @@ async fn propose_checkpoint(
     proposal_paths: &[PathBuf],
     output: &Path,
 ) -> anyhow::Result<()> {
-    let mut request = ProposeCheckpoint { proposal: None, ignored_members: ignored_members.into_iter().collect() };
+    let mut request = ProposeCheckpoint {
+        proposal: None,
+        ignored_members: ignored_members.into_iter().collect(),
+    };
     if let [path, signature_paths @ ..] = proposal_paths {
         let mut proposal = Proposal::new(read_toml_file(path)?);
         for path in signature_paths {
@@ -199,7 +202,7 @@ fn print_checkpoint(checkpoint: &Checkpoint, consortium: &Consortium) -> anyhow:
     println!("failed epochs: {}", resume_epoch.0 - base.next_epoch.0 - result_count);
     ignored_members.iter().for_each(|member| println!("ignored member: {member}"));
     println!("checkpoint: {}", checkpoint.compute_fingerprint(consortium));
-Ok(())
+    Ok(())
 }
 
 fn sign_checkpoint(
@@ -208,8 +211,10 @@ fn sign_checkpoint(
     key_directory: &Path,
     output: &Path,
 ) -> anyhow::Result<()> {
-    let (keys, fingerprint) = (KeyDirectory(key_directory.to_owned()), checkpoint.compute_fingerprint(consortium));
-    let (mut file, mut own_group) = (SignatureFile { checkpoint: fingerprint, signatures: BTreeMap::new() }, None);
+    let (keys, fingerprint) =
+        (KeyDirectory(key_directory.to_owned()), checkpoint.compute_fingerprint(consortium));
+    let (mut file, mut own_group) =
+        (SignatureFile { checkpoint: fingerprint, signatures: BTreeMap::new() }, None);
     let versions = checkpoint.list_versions(consortium).into_values();
     for (group, operator) in versions.flat_map(|version| version.groups.iter_by_group()) {
         if let Ok(key) = keys.find_operator_key(operator.get_operator_key()) {
@@ -217,7 +222,9 @@ fn sign_checkpoint(
             own_group = Some(group);
         }
     }
-    let group = own_group.with_context(|| format!("{} has no readable key of a current operator", key_directory.display()))?;
+    let group = own_group.with_context(|| {
+        format!("{} has no readable key of a current operator", key_directory.display())
+    })?;
     write_private_file(output, &toml::to_string(&file)?, IfExists::Replace)?;
     println!("signed for group {group}");
     Ok(())

@@ -85,7 +85,7 @@ impl RecoveryModel {
                     decision: Certificate { view, value, signatures: BTreeMap::new() },
                     manifest: (value.get_manifest_hash())
                         .map(|hash| self.protocol.manifests[&epoch][&hash].clone()),
-proposal: None,
+                    proposal: None,
                 };
                 for mut checkpoint in earlier.clone() {
                     checkpoint.outcomes.insert(epoch, outcome.clone());
@@ -145,7 +145,8 @@ impl Model for RecoveryModel {
                 let mut checkpoints = self.list_checkpoints(world, base);
                 let failures = checkpoints[0].clone();
                 let rivals = self.rival_versions.iter().cloned().map(Some);
-                checkpoints.extend(rivals.map(|proposal| Checkpoint { proposal, ..failures.clone() }));
+                checkpoints
+                    .extend(rivals.map(|proposal| Checkpoint { proposal, ..failures.clone() }));
                 let checkpoints = checkpoints.into_iter();
                 steps.extend(checkpoints.map(|it| RecoveryStep::Sign(id, Arc::new(it))));
             }
@@ -211,7 +212,8 @@ impl Model for RecoveryModel {
 
 fn search_disaster(scenario: Scenario, disaster: Disaster) -> impl Checker<RecoveryModel> {
     let protocol = ProtocolModel::new(scenario);
-    let create_version = |epoch| Proposal::new(protocol.consortium.get_latest().create_successor(epoch));
+    let create_version =
+        |epoch| Proposal::new(protocol.consortium.get_latest().create_successor(epoch));
     let rival_versions = [FIRST, FIRST + 1].map(|epoch| Arc::new(create_version(epoch)));
     let model = RecoveryModel { protocol, disaster, rival_versions };
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();

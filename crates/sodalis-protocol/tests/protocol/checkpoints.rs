@@ -1,0 +1,230 @@
+//! Checkpoints with real signatures, and groups that start without a log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sodalis_protocol::GroupId::{A, B, C};
+use sodalis_protocol::config::Proposal;
+use sodalis_protocol::epoch::Record;
+use sodalis_protocol::ledger::{
+    AbortReason, Entry, EntryError, EpochResult, Outcome, UnsignedEntry,
+};
+use sodalis_protocol::recovery::{Checkpoint, CheckpointError, RecoveryRecord, RecoveryReport};
+use sodalis_protocol::rpc::{decode_value, encode_value};
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, SigningKey};
+
+use crate::group::{
+    FIRST, Group, create_groups, exchange_statement_sets, exchange_until, finish_first_epoch,
+    has_first_approval,
+};
+use crate::restarts::restart_with_empty_log;
+
+fn get_operator_key(group: GroupId) -> SigningKey {
+    TestConsortium::get_first_key(&Party::Group(group))
+}
+
+fn create_failures(consortium: &Consortium, resume_epoch: Epoch) -> Checkpoint {
+    Checkpoint { resume_epoch, ..Checkpoint::new(consortium.get_genesis()) }
+}
+
+/// Returns the entries of `checkpoint` with the signatures of `keys`, if they form a valid ledger.
+fn sign_entries(
+    checkpoint: &Checkpoint,
+    keys: &[SigningKey],
+    consortium: &Consortium,
+) -> Result<Vec<Entry>, EntryError> {
+    let fingerprint = checkpoint.compute_fingerprint(consortium);
+    let signatures = keys.iter().map(|key| (key.get_public_key(), key.sign_digest(fingerprint)));
+    let entries =
+        Vec::from_iter(checkpoint.create_entries(&BTreeMap::from_iter(signatures), consortium));
+    let mut head = checkpoint.base;
+    entries.iter().try_for_each(|entry| head.advance_to_entry(entry, consortium)).map(|()| entries)
+}
+
+/// Returns a version that hands group c to a successor, who has signed it with groups a and b.
+fn create_handover(consortium: &Consortium) -> Arc<Proposal> {
+    let mut configuration = consortium.get_latest().create_successor(FIRST);
+    let successor_key = SigningKey::generate_random();
+    configuration.replaced_group = Some(C);
+    configuration.groups.c.signing_key = successor_key.get_public_key();
+    let mut proposal = Proposal::new(configuration);
+    [get_operator_key(A), get_operator_key(B), successor_key]
+        .iter()
+        .for_each(|key| proposal.sign(key));
+    Arc::new(proposal)
+}
+
+/// Suspends `groups`, and adds their reports to `checkpoint`.
+fn add_reports(checkpoint: &mut Checkpoint, groups: &mut [Group]) {
+    let consortium = groups[0].consortium.clone();
+    let mut try_reports = |groups: &[Group]| {
+        let reports = groups.iter().map(|it| (it.id, RecoveryReport::from_state(&it.state)));
+        checkpoint.add_reports(reports, consortium.get_start_millis(FIRST + 5), &consortium)
+    };
+    for index in 0..groups.len() {
+        assert_eq!(try_reports(groups), Err(CheckpointError::NotReady(groups[index].id)));
+        let record = RecoveryRecord::Suspend { end_epoch: FIRST + 5 };
+        groups[index].state.apply_record(Record::Recovery(record));
+    }
+    try_reports(groups).unwrap();
+}
+
+#[test]
+fn each_entry_of_a_checkpoint_verifies_alone_and_survives_both_encodings() {
+    let consortium = TestConsortium::new(5).consortium;
+    for entry_count in 1..=9 {
+        let checkpoint = create_failures(&consortium, FIRST + entry_count);
+        sign_entries(&checkpoint, &[A, B].map(get_operator_key), &consortium).unwrap_err();
+        let entries =
+            sign_entries(&checkpoint, &[A, B, C].map(get_operator_key), &consortium).unwrap();
+        assert_eq!(entries.len() as u64, entry_count);
+        for entry in entries {
+            assert_eq!(entry.get_failure_reason(), Some(AbortReason::Checkpoint));
+            assert_eq!(decode_value::<Entry>(&encode_value(&entry)).unwrap(), entry);
+            let json =
+                serde_json::to_string(&EpochResult::new(&entry, Default::default(), &consortium));
+            let result: EpochResult = serde_json::from_str(&json.unwrap()).unwrap();
+            assert_eq!(result.into_entry(&consortium).unwrap(), entry);
+        }
+    }
+}
+
+#[test]
+fn proof_of_a_checkpoint_is_valid_for_no_other_entry() {
+    let consortium = TestConsortium::new(5).consortium;
+    let checkpoint = create_failures(&consortium, FIRST + 3);
+    let entries = sign_entries(&checkpoint, &[A, B, C].map(get_operator_key), &consortium);
+    let last = entries.unwrap().pop().unwrap();
+    for (epoch, previous_hash) in [(FIRST + 3, last.hash), (last.epoch, Digest::default())] {
+        let hash = UnsignedEntry::new(epoch, previous_hash, Outcome::Failed, None).hash;
+        Entry { epoch, previous_hash, hash, ..last.clone() }
+            .verify_signatures(&consortium)
+            .unwrap_err();
+    }
+    // Two signatures suffice only if their operators have signed a handover.
+    let mut forged = last.clone();
+    forged.signatures.remove(&C);
+    forged.checkpoint.as_mut().unwrap().replaced_group = Some(C);
+    forged.verify_signatures(&consortium).unwrap_err();
+    Entry { checkpoint: None, ..last }.verify_signatures(&consortium).unwrap_err();
+}
+
+#[test]
+fn retired_operator_key_signs_no_epoch_after_its_rotation() {
+    let (fixture, new_key) = (TestConsortium::new(5), SigningKey::generate_random());
+    let mut rotation = fixture.consortium.get_latest().create_successor(FIRST + 20);
+    rotation.groups.a.operator_key = Some(new_key.get_public_key());
+    let consortium = fixture.record_version(rotation).consortium;
+    let checkpoint = create_failures(&consortium, FIRST + 30);
+    let mut keys = Vec::from([A, B, C].map(get_operator_key));
+    let error = sign_entries(&checkpoint, &keys, &consortium).unwrap_err();
+    assert!(matches!(error, EntryError::SignatureCount { epoch, .. } if epoch == FIRST + 20));
+    keys.push(new_key);
+    sign_entries(&checkpoint, &keys, &consortium).unwrap();
+}
+
+/// Group c has assembled and published the entry, and is lost before the others have its signature.
+#[test]
+fn handover_keeps_the_result_that_the_lost_group_may_have_published() {
+    let mut groups = create_groups::<3>();
+    let consortium = groups[0].consortium.clone();
+    let unix_millis = consortium.get_close_millis(FIRST) + 5_000;
+    let published = finish_first_epoch(&mut create_groups::<3>(), unix_millis);
+    exchange_until(&mut groups, unix_millis, has_first_approval);
+    let proposal = Some(create_handover(&consortium));
+    let mut checkpoint = Checkpoint { proposal, ..create_failures(&consortium, FIRST + 5) };
+    let refusal = groups[0].state.check_checkpoint(&checkpoint);
+    assert_eq!(refusal, Err(CheckpointError::MissingOutcome(FIRST)));
+
+    add_reports(&mut checkpoint, &mut groups[..2]);
+    let resume_millis = consortium.get_start_millis(FIRST + 5);
+    checkpoint.verify_contents(resume_millis - 1, &consortium).unwrap_err();
+    checkpoint.verify_contents(resume_millis, &consortium).unwrap();
+    groups[0].state.check_checkpoint(&checkpoint).unwrap();
+    sign_entries(&checkpoint, &[A, C].map(get_operator_key), &consortium).unwrap_err();
+    let entries = sign_entries(&checkpoint, &[A, B].map(get_operator_key), &consortium).unwrap();
+    assert_eq!(entries[0].hash, published.hash);
+    let mut history = Consortium::clone(&consortium);
+    history.apply_entry(&entries[4]).unwrap();
+    assert_eq!(history.get_latest().replaced_group, Some(C));
+    assert_eq!(history.encode_file().parse::<Consortium>().unwrap(), history);
+    let json = serde_json::to_string(&checkpoint).unwrap();
+    assert_eq!(serde_json::from_str::<Checkpoint>(&json).unwrap(), checkpoint);
+
+    let mut forged = checkpoint.clone();
+    forged.outcomes.get_mut(&FIRST).unwrap().decision.signatures.remove(&A);
+    assert_eq!(
+        forged.verify_contents(resume_millis, &consortium),
+        Err(CheckpointError::Certificate(FIRST))
+    );
+    let unsigned = Arc::make_mut(checkpoint.proposal.as_mut().unwrap());
+    unsigned.signatures.remove(&unsigned.configuration.groups.c.signing_key);
+    let error = checkpoint.verify_contents(resume_millis, &consortium).unwrap_err().to_string();
+    assert!(error.contains("the new operator of group c has not signed"), "{error}");
+}
+
+#[test]
+fn group_accepts_a_second_checkpoint_only_if_it_extends_the_first_or_an_entry_refutes_that() {
+    let mut group = Group::new(A);
+    let (fixture, consortium) =
+        (TestConsortium { consortium: group.consortium.clone() }, &group.consortium);
+    let handover = |_| Checkpoint {
+        proposal: Some(create_handover(consortium)),
+        ..create_failures(consortium, FIRST + 6)
+    };
+    let [first, rival] = [1, 2].map(handover);
+    for (checkpoint, is_accepted) in [
+        (create_failures(consortium, FIRST + 3), true),
+        (create_failures(consortium, FIRST + 2), false),
+        (first.clone(), true),
+        (rival, false),
+        (create_failures(consortium, FIRST + 9), false),
+        (first, true),
+    ] {
+        let record = RecoveryRecord::Accept(checkpoint.clone().into());
+        group.state.apply_record(Record::Recovery(record));
+        assert_eq!(group.state.get_recovery().has_accepted(&checkpoint), is_accepted);
+    }
+    let outcome = Outcome::Withheld { manifest: fixture.create_manifest(FIRST) };
+    let uploaded = fixture.create_entry(consortium.get_genesis(), outcome);
+    group.state.apply_record(Record::Adopt(uploaded.clone()));
+    group.state.check_checkpoint(&Checkpoint::new(uploaded.get_head())).unwrap();
+}
+
+/// The faulty group b can assemble the result's entry. It shows group c its vote for that result, and
+/// then every statement of a failure.
+#[test]
+fn group_without_a_log_and_a_faulty_one_cannot_fail_a_signed_result() {
+    let mut groups = create_groups::<3>();
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    exchange_until(&mut groups, close_millis + 5_000, has_first_approval);
+    let [honest_set, result_set] = [0, 1].map(|index| groups[index].sign_state());
+    restart_with_empty_log(&mut groups[2]);
+    groups[2].receive_statement_set(A, &honest_set).unwrap();
+    let mut aborting_groups = [B, C].map(Group::new);
+    while !has_first_approval(&aborting_groups[0]) {
+        exchange_statement_sets(&mut aborting_groups, 1, close_millis + 20_000);
+        let mut faulty_set = aborting_groups[0].sign_state();
+        let statements = Arc::make_mut(faulty_set.epochs.get_mut(&FIRST).unwrap());
+        statements.outcome.input.clone_from(&result_set.epochs[&FIRST].outcome.input);
+        groups[2].receive_statement_set(B, &faulty_set).unwrap();
+        exchange_statement_sets(&mut groups[2..], 2, close_millis + 20_000);
+    }
+    let approvals = [&groups[2].sign_state(), &honest_set]
+        .map(|set| set.epochs[&FIRST].approval.as_ref().unwrap().entry_hash);
+    assert_eq!(approvals[0], approvals[1]);
+}
+
+#[test]
+fn two_groups_without_a_log_sign_nothing_about_an_earlier_epoch() {
+    for mut groups in [create_groups::<3>().into(), Vec::from(create_groups::<4>())] {
+        let unix_millis = groups[0].consortium.get_close_millis(FIRST) + 25_000;
+        groups[..2].iter_mut().for_each(restart_with_empty_log);
+        for _ in 0..40 {
+            exchange_statement_sets(&mut groups, 1, unix_millis);
+            assert!(groups[..2].iter().all(|it| !it.sign_state().epochs.contains_key(&FIRST)));
+        }
+        assert!(groups[2].sign_state().epochs[&FIRST].vote.is_some());
+    }
+}
