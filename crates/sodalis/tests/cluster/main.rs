@@ -18,6 +18,7 @@ mod replay;
 mod requirements;
 mod restore;
 mod runbook;
+mod service_unit;
 mod submissions;
 mod support;
 mod thresholds;
