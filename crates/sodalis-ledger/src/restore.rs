@@ -62,7 +62,7 @@ pub(crate) struct RestoreResults {
 }
 
 impl Rpc for RestoreResults {
-    const METHOD: &'static str = "ledger.restore_results.v1";
+    const METHOD: &'static str = "ledger.restore_results.v2";
     const ACCESS: Access = Access::Members;
     const LANE: Lane = Lane::Bulk;
     type Response = Epoch;

@@ -8,6 +8,8 @@ mod four_groups;
 mod learners;
 #[path = "restore/signed_entry.rs"]
 mod signed_entry;
+#[path = "restore/versions.rs"]
+mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +23,6 @@ use sodalis_net::Peer;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
-use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::world::{Conditions, FileSystem, Machine, World, run_simulation};
 use tokio::sync::watch;
@@ -267,30 +268,6 @@ fn members_false_claim_of_a_longer_ledger_delays_no_result() {
         join_all(nodes.iter().map(send_claims)).await;
         assert!(cluster.list_results(&cluster.gateways[1]).len() > 2, "the results are delayed");
     });
-}
-
-#[test]
-fn groups_that_are_restored_from_before_a_version_take_it_with_its_results() {
-    for groups in [&GroupSet::THREE[..2], &GroupSet::THREE] {
-        run_simulation(0, async |world| {
-            let initial = TestConsortium::new(5).consortium;
-            let changed = create_changed_consortium(&initial, &Party::Group(GroupId::A));
-            let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
-            let cluster = Cluster::create_machines(&world, shape, changed);
-            world.list_machines().iter().for_each(Machine::start_process);
-            cluster.wait_for_result(FIRST_EPOCH + 1).await;
-            sleep(Duration::from_secs(1)).await;
-            let mut backup = back_up_ledger(&cluster.nodes.a[0]);
-            backup.insert(STORED_CONSORTIUM_FILE.to_owned(), initial.encode_file().into_bytes());
-            cluster.wait_for_result(FIRST_EPOCH + 8).await;
-            let expected = cluster.list_results(&cluster.gateways[0]);
-            let nodes = list_nodes(&cluster, groups);
-            nodes.iter().for_each(|node| restore_ledger(node, &backup));
-            nodes.iter().for_each(Machine::start_process);
-            recover_ledger(&cluster).await;
-            check_continuation(&cluster, &cluster.gateways[0], &expected).await;
-        });
-    }
 }
 
 /// Restores all groups from a backup that lacks 12 results, while only the first gateway answers at
