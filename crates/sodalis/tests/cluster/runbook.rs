@@ -33,30 +33,44 @@ fn assert_output(output: &str, expected: &str) {
     assert!(output.contains(expected), "expected {expected:?} in {output:?}");
 }
 
-/// Runs a step as the operator of `node`. Returns the error output if it fails.
-fn try_step(cluster: &TestCluster, heading: &str, node: &str) -> Result<(), String> {
+/// Runs `script` as the operator of `node`, in the node's directory. Returns the error output if it fails.
+fn try_script(cluster: &TestCluster, script: &str, node: &str) -> Result<String, String> {
     let directory = cluster.get_process_path(node, "");
+    let exchange = cluster.get_path().join("exchange");
+    fs::create_dir_all(&exchange).unwrap();
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_sodalis")).parent().unwrap();
     let output = Command::new("sh")
-        .args(["-euc", list_blocks(heading, "sh")[0]])
+        .args(["-euc", script])
         .current_dir(&directory)
         .env("PATH", format!("{}:/usr/bin:/bin", binary_directory.display()))
         .env("NODE", &directory)
         .env("GROUP", &node[..1])
-        .env("EXCHANGE", cluster.get_path())
+        .env("EXCHANGE", exchange)
         .env("BACKUP", cluster.get_path().join("backup"))
         .output()
         .unwrap();
-    if !output.status.success() {
-        return Err(String::from_utf8(output.stderr).unwrap());
-    }
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    if output.status.success() { Ok(stdout) } else { Err(stderr) }
+}
+
+fn try_step(cluster: &TestCluster, heading: &str, node: &str) -> Result<(), String> {
+    let output = try_script(cluster, list_blocks(heading, "sh")[0], node)?;
     if let Some(expected) = list_blocks(heading, "text").first() {
-        assert_output(
-            &String::from_utf8(output.stdout).unwrap(),
-            &expected.replace("a1", node).replace("group a", &format!("group {}", &node[..1])),
-        );
+        let group = format!("group {}", &node[..1]);
+        assert_output(&output, &expected.replace("a1", node).replace("group a", &group));
     }
     Ok(())
+}
+
+/// Adds the files that the deployment guide gives the operator of `node`.
+fn create_operator_files(cluster: &TestCluster, node: &str) {
+    symlink("config.toml", cluster.get_process_path(node, "aggregator.toml")).unwrap();
+    let (keys, group) = (cluster.get_process_path(node, "keys"), &node[..1]);
+    fs::copy(keys.join("signing.key"), keys.join("signing-1.key")).unwrap();
+    let configured = &cluster.consortium.get_latest().groups[group.parse().unwrap()];
+    let public =
+        format!("format = 1\n{}party.group = '{group}'", toml::to_string(configured).unwrap());
+    fs::write(keys.join("public.toml"), public).unwrap();
 }
 
 fn run_command(cluster: &TestCluster, arguments: &str) {
@@ -92,10 +106,7 @@ fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission()
     for node in &nodes {
         cluster.kill_process(node);
         fs::remove_dir_all(&cluster.get_process(node).data_dir).unwrap();
-        // These are the names that the deployment guide creates.
-        symlink("config.toml", cluster.get_process_path(node, "aggregator.toml")).unwrap();
-        let keys = cluster.get_process_path(node, "keys");
-        fs::rename(keys.join("signing.key"), keys.join("signing-1.key")).unwrap();
+        create_operator_files(&cluster, node);
     }
     cluster.kill_process("m06");
     for node in &nodes {
@@ -138,10 +149,7 @@ fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission()
         results.iter().for_each(|result| check_result(&cluster, gateway, result));
         assert_eq!(cluster.fetch_text(gateway, "/v1/alarms").unwrap().trim(), "[]");
     }
-    let ledger = cluster.fetch_text("m06", "/v1/epochs?after=0").unwrap();
-    fs::write(cluster.get_path().join("results.jsonl"), ledger).unwrap();
-    run_command(&cluster, "verify results.jsonl --consortium consortium.toml");
-    run_command(&cluster, "backup --output backup");
+    verify_ledger(&cluster);
 }
 
 /// Requires that `gateway` serves `expected`, which counts its acknowledged submission or is a failure.
@@ -158,4 +166,56 @@ fn check_result(cluster: &TestCluster, gateway: &str, expected: &EpochResult) {
         let inclusion = if expected.reason.is_some() { "epoch_failed" } else { "included" };
         assert_eq!(submission["inclusion"], inclusion, "{gateway}, epoch {epoch}");
     }
+}
+
+#[test]
+#[ignore = "extended: waits 160 s until the successor's version starts"]
+fn runbook_hands_a_lost_group_of_three_to_a_successor() {
+    let mut cluster = TestCluster::start_processes("--members 6");
+    let earlier_result = cluster.wait_for_contributors(6);
+    let (blocks, survivors) = (list_blocks("Replace one of three", "sh"), ["a1", "b1"]);
+    survivors.iter().for_each(|node| create_operator_files(&cluster, node));
+    for node in ["c1", "c2", "c3"] {
+        cluster.kill_process(node);
+        try_script(&cluster, "rm -r data keys", node).unwrap();
+    }
+    let run_script = |script: &str, node: &str| try_script(&cluster, script, node).unwrap();
+    let endpoints = cluster.consortium.get_latest().groups.c.endpoints.join(" --endpoint ");
+    run_script(
+        &format!("sodalis keys create --group c --network 127.0.0.0/24 --endpoint {endpoints}"),
+        "c1",
+    );
+    run_script("cp keys/public.toml $EXCHANGE/c.public.toml", "c1");
+    run_script(blocks[0], "a1");
+    ["a1", "b1", "c1"].iter().for_each(|node| drop(run_script(blocks[1], node)));
+    let approval = "sodalis consortium approve $EXCHANGE/proposal.toml --config config.toml";
+    GATEWAYS.iter().for_each(|gateway| drop(run_script(approval, gateway)));
+    for node in survivors {
+        wait_until("the ledger is overdue", || try_step(&cluster, "2.", node).ok());
+    }
+    wait_until("both groups have the same ledger", || try_script(&cluster, blocks[2], "a1").ok());
+    survivors.iter().for_each(|node| try_step(&cluster, "4.", node).unwrap());
+    try_step(&cluster, "5.", "b1").unwrap();
+    assert!(run_script(blocks[3], "b1").starts_with("version 2,"));
+    run_script(
+        "for node in c1 c2 c3; do
+            sodalis keys issue $node --output ../$node/issued
+            sed -i -e 's/\"keys\"/\"issued\"/' -e 's|consortium.toml|exchange/&|' ../$node/config.toml
+        done",
+        "c1",
+    );
+    ["c1", "c2", "c3"].iter().for_each(|node| cluster.spawn_process(node, &[]));
+    let end_epoch = cluster.consortium.get_window_end(cluster.get_current_epoch());
+    for epoch in (earlier_result.epoch.0..end_epoch.0).map(Epoch) {
+        check_result(&cluster, "m02", &cluster.wait_for_result(epoch));
+    }
+    cluster.wait_for_contributors(6);
+    verify_ledger(&cluster);
+}
+
+fn verify_ledger(cluster: &TestCluster) {
+    let ledger = cluster.fetch_text("m06", "/v1/epochs?after=0").unwrap();
+    fs::write(cluster.get_path().join("results.jsonl"), ledger).unwrap();
+    run_command(cluster, "backup --output backup");
+    run_command(cluster, "verify results.jsonl --consortium backup/consortium.toml");
 }
