@@ -153,14 +153,16 @@ impl Connection {
         request: &impl Rpc<Response = ()>,
     ) -> anyhow::Result<()> {
         let (peer, _) = self.query_group(group).await?;
-        let send_request = || self.client.call_rpc(&peer, request, CALL_TIMEOUT);
-        for _ in 0..RETRY_COUNT {
-            match send_request().await {
+        let mut others = self.list_endpoints(group);
+        others.retain(|other| *other != peer);
+        // The node that answered may be unable to commit, for example with a full disk.
+        for target in std::iter::repeat_n(&peer, RETRY_COUNT).chain(&others) {
+            match self.client.call_rpc(target, request, CALL_TIMEOUT).await {
                 Err(error) if error.is_retryable() => eprintln!("warning: {error}; retrying"),
                 result => return Ok(result?),
             }
         }
-        Ok(send_request().await?)
+        Ok(self.client.call_rpc(&peer, request, CALL_TIMEOUT).await?)
     }
 
     /// Returns the first answer from any of the group's endpoints.
