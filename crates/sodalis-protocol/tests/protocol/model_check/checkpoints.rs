@@ -191,14 +191,14 @@ impl Model for RecoveryModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(UNIQUE, |model: &Self, state| {
+            Property::<Self>::always(UNIQUE, |model, state| {
                 let entries = &model.list_approved_entries(&state.world)
                     | &model.list_checkpoint_entries(state);
                 entries.iter().is_sorted_by(|first, second| first.0 < second.0)
             }),
-            Property::sometimes(
+            Property::<Self>::sometimes(
                 "a checkpoint or a restore follows an entry",
-                |model: &Self, state| {
+                |model, state| {
                     let mut entries = model.list_approved_entries(&state.world);
                     if model.disaster.has_checkpoints {
                         entries = &entries & &model.list_checkpoint_entries(state);
