@@ -10,3 +10,5 @@
   without their data, a faulty third, and every gateway with the newer results down.
 - **Tests:** `two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks`, and `faulty_group_that_claims_the_newest_ledger_changes_no_result`, which is expected to fail,
   in `sodalis-simulation/tests/restore.rs`.
+
+Restored groups no longer believe any claim. See [Explicit founding, and recovery by checkpoint](recovery.md).

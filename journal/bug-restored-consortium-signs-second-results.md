@@ -26,3 +26,5 @@ after the next close. A member's false report delays failures after a restart by
 **Test.** The `restored_consortium_…` and `consortium_with_old_disks_…` tests in
 `crates/sodalis-simulation/tests/restore.rs`, of which one is expected to fail, and `valid_entry_of_another_chain_is_reported` in
 `crates/sodalis-simulation/tests/ledger/refill.rs`.
+
+Empty or restored groups now sign no earlier epoch. See [Explicit founding, and recovery by checkpoint](recovery.md).

@@ -1,4 +1,4 @@
-# Open: a restored group and a restarted one wait for the third
+# A restored group and a restarted one wait for the third
 
 - **Found by:** A review of the [fix for a single restored group](bug-new-group-waits-for-gateways.md).
 - **Symptom:** Group b is down, c is restored, and the voters of a restart. Two groups have a majority and every gateway runs, but no epoch is failed, against P8.
@@ -8,3 +8,5 @@
 - **Workaround:** Start group b, or run `sodalis group confirm-restore` if b has no newer results.
 - **Test:** `single_restored_group_waits_for_a_stopped_group_if_the_third_has_old_disks`.
   Expected to fail: `single_restored_group_and_a_restarted_one_fail_epochs_without_the_third`.
+
+A restart no longer matters, and a checkpoint ends the wait. See [Explicit founding, and recovery by checkpoint](recovery.md).

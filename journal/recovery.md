@@ -1,0 +1,67 @@
+# Explicit founding, and recovery by checkpoint
+
+## Problem
+
+Groups of release 0.3.0 guessed whether they were new, restarted or restored. They exchanged four booleans, and believed the gateways' unproven
+reports. Each wrong guess had got another rule, and these remained:
+
+- Groups with empty disks looked like a new consortium, and [signed published epochs again](bug-restored-consortium-signs-second-results.md).
+- Two restored groups [believed a faulty third](bug-false-claim-of-newest-ledger.md).
+- [One member's false report](bug-false-stall-report.md) delayed results by 40 s after a restart.
+- A restored group [waited for a stopped one](bug-restored-group-waits-for-stopped-group.md) if the third had restarted.
+
+## The rule
+
+A group whose Raft log starts empty signs nothing about the outcome of an epoch that closed before that start. A backup has no log, and
+`sodalis recovery restore` deletes the log of a snapshot. So there is no state called "restored", and nothing to infer. `sodalis group init` lifts the rule.
+If too few groups remember an epoch, three operators sign a checkpoint. [The runbook](../docs/operating/recovery.md) has the steps.
+
+## Where the first design was wrong
+
+The design said that an empty group signs nothing until it sees a later entry or a checkpoint, and that a checkpoint resumes at a future epoch.
+These changes were found by reasoning, unless a test is named.
+
+| First design | Problem | Change |
+| --- | --- | --- |
+| An empty group signs nothing. | Among three groups, its return during an evaluation would stall the ledger. Release 0.3.0 tolerated that. | It helps with a result for which both others have voted, but never with a failure. |
+| It waits for an entry that closed after its start. | Among three groups that entry can only be a failure. | It takes part in every epoch that closes after its start. |
+| Every consortium needs `init`. | It would break scripts for no gain. | By the rule itself, groups that start before the first close need none. |
+| The checkpoint ends in the future. | Gateways would show epochs before their close, and operators would have to guess how long signing takes. | It covers closed epochs only. The groups fail the rest as after any outage. |
+| A version resumes with the checkpoint. | A stale gateway could upload under the old version. | The last entry records it, and it starts one window later, like any other. |
+| Operators just sign. | A group could decide a result after its operator had signed that epoch's failure, or sign two rival checkpoints. The model finds both. | The group commits the checkpoint to its log first, and stays suspended. |
+| One step suspends and signs. | If `b` decides an outcome after `a` has accepted, neither checkpoint can ever be completed. | `recovery begin` suspends all groups before the proposal. |
+| The successor signs the checkpoint. | It holds nothing to check, and could block the two operators that are already bound. | Its signature on the version counts. |
+
+## How an entry proves its checkpoint
+
+Ledgers delete old entries, and `verify` accepts excerpts, so every entry must verify alone.
+
+| Option | Result |
+| --- | --- |
+| The checkpoint tells the groups to sign ordinary entries | Rejected. A lost group's key is missing for kept results and for the version. |
+| Operators sign the range, and each entry carries that | Rejected. Checking one entry's `previous_hash` needs the whole range, which is 60,480 hashes for a week. |
+| Operators sign every entry | Rejected. That is 3.9 MB of signatures for each operator and week. |
+| Operators sign a Merkle root | Chosen. A week's path has 16 hashes. |
+
+The entries have the hashes that the groups would have signed. So a kept result equals the published one, and a longer checkpoint extends a shorter one.
+
+## What failed
+
+- **Uploading omitted results only after a checkpoint.** Groups that are restored between two closes need no checkpoint, and then never got the bodies that
+  the first uploader lacked (`restored_consortium_gets_the_findings_that_the_first_uploader_lacks`). The upload is now part of each gateway's backfill.
+- **Letting a restored group trust two intact groups of four** (on paper). One may be faulty, and the other may have missed the entry. So a restore beside
+  a stopped group needs a checkpoint, where the guess continued by itself.
+
+## What remains
+
+- **A snapshot that nobody declares** cannot be told from a power loss. The group counts as the faulty one, and two such groups can sign an epoch again.
+- **Among three groups, two handovers can fork the ledger,** because their signers share only one operator. For the same reason, a faulty group and an empty
+  one can complete a result for an epoch that they had failed without the third. They cannot fail a published one.
+- **Two restored groups now always need three operators,** unless no epoch closed in between. Release 0.3.0 continued by itself once every gateway had reported.
+
+## Model check
+
+`model_check/checkpoints.rs` adds restores and checkpoints to the model of the outcome agreement. The faulty operator proposes any checkpoint at any time,
+with either of two rival versions. No gateway helps. The property is that an epoch never has two valid entries.
+
+MODEL
