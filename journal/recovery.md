@@ -25,7 +25,7 @@ These changes were found by reasoning, unless a test is named.
 | --- | --- | --- |
 | An empty group signs nothing. | Among three groups, its return during an evaluation would stall the ledger. Release 0.3.0 tolerated that. | It helps with a result for which both others have voted, but never with a failure. |
 | It waits for an entry that closed after its start. | Among three groups that entry can only be a failure. | It takes part in every epoch that closes after its start. |
-| Every consortium needs `init`. | It would break scripts for no gain. | By the rule itself, groups that start before the first close need none. |
+| Every consortium needs `init`. | Scripts for 0.3.0 whose version 1 starts within a second got no results. | By the rule itself, groups that start before the first close need none. Signing version 1 also founds the nodes that start within 10 minutes. |
 | The checkpoint ends in the future. | Gateways would show epochs before their close, and operators would have to guess how long signing takes. | It covers closed epochs only. The groups fail the rest as after any outage. |
 | A version resumes with the checkpoint. | A stale gateway could upload under the old version. | The last entry records it, and it starts one window later, like any other. |
 | Operators just sign. | A group could decide a result after its operator had signed that epoch's failure, or sign two rival checkpoints. The model finds both. | The group commits the checkpoint to its log first, and stays suspended. |
@@ -47,6 +47,7 @@ The entries have the hashes that the groups would have signed. So a kept result 
 
 ## What failed
 
+- **Recording the version in any last epoch.** The model found that two restored groups of three may have signed the plain failure of that epoch. It must now close after every restore.
 - **Uploading omitted results only after a checkpoint.** Groups that are restored between two closes need no checkpoint, and then never got the bodies that
   the first uploader lacked (`restored_consortium_gets_the_findings_that_the_first_uploader_lacks`). The upload is now part of each gateway's backfill.
 - **Letting a restored group trust two intact groups of four** (on paper). One may be faulty, and the other may have missed the entry. So a restore beside

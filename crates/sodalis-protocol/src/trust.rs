@@ -2,10 +2,18 @@
 
 use sodalis_base::trust::{TrustSet, TrustSource};
 
-use crate::{Consortium, Party};
+use crate::{Consortium, GroupId, Party};
 
 /// How long a superseded configuration stays trusted, so that its last epochs can finish.
 const GRACE_MILLIS: u64 = 60_000;
+
+impl Consortium {
+    /// Returns whether both an operator of `group` and its successor are trusted at `unix_millis`.
+    pub fn has_two_operators(&self, group: GroupId, unix_millis: u64) -> bool {
+        let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
+        self.list_versions_from(oldest_epoch).skip(1).any(|it| it.replaced_group == Some(group))
+    }
+}
 
 impl TrustSource for Consortium {
     /// Trusts the authorities of the configuration in effect, of later ones, and for

@@ -67,7 +67,17 @@ impl ShareStore {
             .await)
             .map_err(|_| CallError::Unavailable(format!("epoch {epoch} has no manifest")))?;
         let shares = self.get_epoch_shares(epoch);
+        let consortium = self.context.get_consortium();
         let components = match caller.party {
+            // The transport names the group but not its operator, and only one may get the components.
+            Party::Group(group)
+                if group != self.context.group
+                    && consortium.has_two_operators(group, consortium.get_start_millis(epoch)) =>
+            {
+                return Err(CallError::Unauthorized(format!(
+                    "group {group} is changing its operator"
+                )));
+            }
             Party::Group(group) if shares.groups.contains(&group) => {
                 list_common_components(shares.groups, self.context.group, group)
             }

@@ -130,6 +130,7 @@ impl Checkpoint {
         unix_millis: u64,
         consortium: &Consortium,
     ) -> Result<GroupSet, CheckpointError> {
+        let version_entry_count = u64::from(self.proposal.is_some());
         let (mut groups, mut ready_groups) = <(GroupSet, GroupSet)>::default();
         for (group, RecoveryReport { head, is_suspended, mut outcomes }) in reports {
             if self.get_replaced_group() != Some(group) {
@@ -141,13 +142,12 @@ impl Checkpoint {
             for (epoch, outcome) in outcomes.split_off(&self.base.next_epoch) {
                 if !self.outcomes.contains_key(&epoch) && outcome.is_valid(epoch, consortium) {
                     self.outcomes.insert(epoch, outcome);
-                    self.resume_epoch =
-                        self.resume_epoch.max(epoch + 1 + u64::from(self.proposal.is_some()));
+                    self.resume_epoch = self.resume_epoch.max(epoch + 1 + version_entry_count);
                 }
             }
         }
         let fence_end_epoch = consortium.get_epoch_at(unix_millis + FENCE_MARGIN_MILLIS);
-        self.resume_epoch = self.resume_epoch.max(fence_end_epoch);
+        self.resume_epoch = self.resume_epoch.max(fence_end_epoch + version_entry_count);
         self.check_proposal(consortium).map_err(CheckpointError::Version)?;
         let quorum = consortium.get_configuration(self.base.next_epoch).get_quorums().certificate;
         match groups.into_iter().find(|group| !ready_groups.contains(group)) {

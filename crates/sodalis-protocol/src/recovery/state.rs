@@ -75,7 +75,12 @@ impl GroupState {
         if checkpoint.base != head {
             return Err(CheckpointError::Base(head.next_epoch));
         }
-        if !self.recovery.is_logged(checkpoint.resume_epoch) {
+        // A failure with a version differs from the plain one that two restored groups may have signed.
+        let version_entry_count = u64::from(checkpoint.proposal.is_some());
+        if !self
+            .recovery
+            .is_logged(Epoch(checkpoint.resume_epoch.0.saturating_sub(version_entry_count)))
+        {
             return Err(CheckpointError::LaterRestore);
         }
         for (epoch, own) in outcomes {

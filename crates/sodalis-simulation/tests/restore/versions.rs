@@ -1,6 +1,7 @@
 //! Groups that return to a state from before a recorded configuration version.
 
 use rayon::prelude::*;
+use sodalis_aggregator::peer_api::FetchShares;
 use sodalis_protocol::config::{Proposal, SubmitProposal};
 
 use super::*;
@@ -118,6 +119,51 @@ fn groups_with_old_disks_keep_a_version_that_starts_during_the_outage() {
     check_version_survives(Disaster::OldDisks);
 }
 
+/// Returns a proposal that replaces group c, signed by its successor and by `signers`.
+fn create_handover(cluster: &Cluster, signers: &[GroupId]) -> Proposal {
+    let successor_key = TestConsortium::get_rotated_key(&Party::Group(GroupId::C));
+    let mut handover =
+        Proposal::new(cluster.get_consortium().get_latest().create_successor(FIRST_EPOCH));
+    handover.configuration.replaced_group = Some(GroupId::C);
+    handover.configuration.groups.c.signing_key = successor_key.get_public_key();
+    let keys = signers.iter().map(|&group| TestConsortium::get_first_key(&Party::Group(group)));
+    keys.chain([successor_key]).for_each(|key| handover.sign(&key));
+    handover
+}
+
+#[test]
+fn successor_fetches_no_component_of_its_predecessor() {
+    run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let count_fetched_shards = async || {
+            cluster.sleep_until_offset(500).await;
+            let (epoch, members) = (
+                Epoch(cluster.get_current_epoch().0 - 1),
+                vec![TestConsortium::get_member_name(0)],
+            );
+            let node = cluster.find_node(&cluster.nodes.a[0]).unwrap();
+            while node.get_state().find_decided_manifest(epoch).is_none() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let client = cluster.nodes.c[0].get_process().unwrap().create_client();
+            let request = FetchShares { epoch, shard: 0, members };
+            let fetch_shard = async |node: &Arc<Machine>| {
+                let address = World::get_address(&node.identity.name);
+                let peer = Peer { party: Party::Group(GroupId::A), address };
+                client.call_rpc(&peer, &request, Duration::from_secs(5)).await.unwrap_or_default()
+            };
+            join_all(cluster.nodes.a.iter().map(fetch_shard)).await.concat().len()
+        };
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        assert!(count_fetched_shards().await > 0);
+        let handover = create_handover(&cluster, &GroupSet::FOUR.without(GroupId::C));
+        cluster.call_as_operator(GroupId::A, SubmitProposal(handover)).await.unwrap();
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        assert_eq!(count_fetched_shards().await, 0);
+    });
+}
+
 /// Group c is lost at an instant around the agreement. The operators have signed rival proposals before.
 #[test]
 fn checkpoint_gives_a_lost_group_of_three_a_successor() {
@@ -126,18 +172,13 @@ fn checkpoint_gives_a_lost_group_of_three_a_successor() {
             let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
             cluster.wait_for_result(FIRST_EPOCH + 2).await;
             let (survivors, history) = ([GroupId::A, GroupId::B], cluster.get_consortium());
-            let successor_key = TestConsortium::get_rotated_key(&Party::Group(GroupId::C));
-            let mut handover = Proposal::new(history.get_latest().create_successor(FIRST_EPOCH));
-            handover.configuration.replaced_group = Some(GroupId::C);
-            handover.configuration.groups.c.signing_key = successor_key.get_public_key();
-            handover.sign(&successor_key);
+            let handover = create_handover(&cluster, &survivors);
             for (group, offset) in survivors.into_iter().zip(1..) {
                 let key = TestConsortium::get_first_key(&Party::Group(group));
                 let mut rival =
                     Proposal::new(history.get_latest().create_successor(FIRST_EPOCH + offset));
                 rival.sign(&key);
                 cluster.call_as_operator(group, SubmitProposal(rival)).await.unwrap();
-                handover.sign(&key);
             }
             let latency = cluster.list_latencies(FIRST_EPOCH + 2..FIRST_EPOCH + 3)[0];
             cluster.sleep_until_offset(latency.as_millis() as i64 - lead_millis).await;

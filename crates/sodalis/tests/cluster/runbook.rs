@@ -143,7 +143,7 @@ fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission()
     let last_epoch = cluster.wait_for_contributors(6).epoch;
     let epochs = (cluster.consortium.get_genesis().next_epoch.0..=last_epoch.0).map(Epoch);
     let results = Vec::from_iter(epochs.map(|epoch| cluster.wait_for_result(epoch)));
-    assert!(results.contains(&unsaved_result));
+    assert!(results.iter().any(|result| result.hash == unsaved_result.hash));
     assert!(results.iter().any(|result| result.reason == Some(AbortReason::Checkpoint)));
     for gateway in GATEWAYS {
         results.iter().for_each(|result| check_result(&cluster, gateway, result));

@@ -226,7 +226,6 @@ fn faulty_operator_gets_no_checkpoint_that_contradicts_an_entry_or_another_check
     for scenario in [
         Scenario { has_timeouts: false, ..FAULTY },
         Scenario { groups: GroupSet::THREE, ..OUTCOME },
-        Scenario { groups: GroupSet::THREE, epoch_count: 2, has_timeouts: false, ..FAULTY },
     ] {
         search_disaster(scenario, CHECKPOINTS).assert_properties();
     }
@@ -262,6 +261,9 @@ fn weakened_rules_are_caught() {
 #[ignore = "takes some CPU-minutes; see docs/internals/development.md"]
 fn large_scenarios_are_safe() {
     search_disaster(FAULTY, CHECKPOINTS).assert_properties();
+    let scenario =
+        Scenario { groups: GroupSet::THREE, epoch_count: 2, has_timeouts: false, ..FAULTY };
+    search_disaster(scenario, CHECKPOINTS).assert_properties();
     let scenario = Scenario { has_timeouts: false, ..HONEST };
     search_disaster(scenario, Disaster { restore_count: 1, ..CHECKPOINTS }).assert_properties();
 }
