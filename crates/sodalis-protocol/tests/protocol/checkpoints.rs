@@ -60,7 +60,7 @@ fn add_reports(checkpoint: &mut Checkpoint, groups: &mut [Group]) {
     let consortium = groups[0].consortium.clone();
     let mut try_reports = |groups: &[Group]| {
         let reports = groups.iter().map(|it| (it.id, RecoveryReport::from_state(&it.state)));
-        checkpoint.add_reports(reports, consortium.get_start_millis(FIRST + 5), &consortium)
+        checkpoint.add_reports(reports, consortium.get_start_millis(FIRST + 4), &consortium)
     };
     for index in 0..groups.len() {
         assert_eq!(try_reports(groups), Err(CheckpointError::NotReady(groups[index].id)));

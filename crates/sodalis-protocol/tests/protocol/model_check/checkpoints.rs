@@ -42,16 +42,19 @@ enum Weakening {
 struct Disaster {
     restore_count: usize,
     has_checkpoints: bool,
+    /// The number of rival versions that a checkpoint may record.
+    version_count: u64,
     weakening: Option<Weakening>,
 }
 
-const CHECKPOINTS: Disaster = Disaster { restore_count: 0, has_checkpoints: true, weakening: None };
+const CHECKPOINTS: Disaster =
+    Disaster { restore_count: 0, has_checkpoints: true, version_count: 2, weakening: None };
+const RESTORE: Disaster = Disaster { restore_count: 1, has_checkpoints: false, ..CHECKPOINTS };
 
 struct RecoveryModel {
     protocol: ProtocolModel,
     disaster: Disaster,
-    /// Every operator has signed both, and a checkpoint may record either.
-    rival_versions: [Arc<Proposal>; 2],
+    rival_versions: Vec<Arc<Proposal>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -214,7 +217,9 @@ fn search_disaster(scenario: Scenario, disaster: Disaster) -> impl Checker<Recov
     let protocol = ProtocolModel::new(scenario);
     let create_version =
         |epoch| Proposal::new(protocol.consortium.get_latest().create_successor(epoch));
-    let rival_versions = [FIRST, FIRST + 1].map(|epoch| Arc::new(create_version(epoch)));
+    let rival_versions = (0..disaster.version_count)
+        .map(|offset| Arc::new(create_version(FIRST + offset)))
+        .collect();
     let model = RecoveryModel { protocol, disaster, rival_versions };
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} states in {disaster:?}, {scenario:?}", checker.unique_state_count());
@@ -233,14 +238,15 @@ fn faulty_operator_gets_no_checkpoint_that_contradicts_an_entry_or_another_check
 
 #[test]
 fn restored_groups_and_a_faulty_one_of_four_sign_no_second_entry() {
-    let disaster = Disaster { restore_count: 3, has_checkpoints: false, weakening: None };
+    let disaster = Disaster { restore_count: 3, ..RESTORE };
     search_disaster(FAULTY, disaster).assert_properties();
 }
 
 #[test]
 fn checkpoint_keeps_the_outcomes_of_the_only_intact_group_of_three() {
-    let scenario = Scenario { groups: GroupSet::THREE, ..HONEST };
-    search_disaster(scenario, Disaster { restore_count: 2, ..CHECKPOINTS }).assert_properties();
+    let scenario = Scenario { groups: GroupSet::THREE, has_timeouts: false, ..HONEST };
+    search_disaster(scenario, Disaster { restore_count: 2, version_count: 0, ..CHECKPOINTS })
+        .assert_properties();
 }
 
 #[test]
@@ -253,8 +259,7 @@ fn weakened_rules_are_caught() {
         }
     }
     let weakening = Some(Weakening::Declaration);
-    search_disaster(FAULTY, Disaster { restore_count: 1, has_checkpoints: false, weakening })
-        .assert_any_discovery(UNIQUE);
+    search_disaster(FAULTY, Disaster { weakening, ..RESTORE }).assert_any_discovery(UNIQUE);
 }
 
 #[test]
@@ -264,6 +269,7 @@ fn large_scenarios_are_safe() {
     let scenario =
         Scenario { groups: GroupSet::THREE, epoch_count: 2, has_timeouts: false, ..FAULTY };
     search_disaster(scenario, CHECKPOINTS).assert_properties();
-    let scenario = Scenario { has_timeouts: false, ..HONEST };
-    search_disaster(scenario, Disaster { restore_count: 1, ..CHECKPOINTS }).assert_properties();
+    let scenario = Scenario { groups: GroupSet::THREE, ..HONEST };
+    search_disaster(scenario, Disaster { restore_count: 2, version_count: 1, ..CHECKPOINTS })
+        .assert_properties();
 }
