@@ -20,7 +20,7 @@ const REQUESTED_BACKFILL_DELAY: Duration = Duration::from_secs(5);
 
 impl Ledger {
     /// Makes [`Self::follow_peers`] look for the skipped results after `REQUESTED_BACKFILL_DELAY`.
-    pub fn request_backfill(&self) {
+    pub(crate) fn request_backfill(&self) {
         self.storage.backfill_request.notify_one();
     }
 }
@@ -32,11 +32,23 @@ impl Follower {
             if timeout(BACKFILL_INTERVAL, request).await.is_ok() {
                 sleep(REQUESTED_BACKFILL_DELAY).await;
             }
-            if let Err(error) = self.backfill_entries().await {
-                tracing::warn!(%error, "cannot fill the gaps in the ledger");
+            self.backfill_results().await;
+            if self.member.is_some() {
+                while self.upload_omitted_results().await.is_none() {
+                    sleep(REQUESTED_BACKFILL_DELAY).await;
+                }
+                // Other gateways may be returning results that this one has found at no node.
+                sleep(2 * REQUESTED_BACKFILL_DELAY).await;
+                self.backfill_results().await;
             }
-            self.retry_expired_bodies().await;
         }
+    }
+
+    async fn backfill_results(&self) {
+        if let Err(error) = self.backfill_entries().await {
+            tracing::warn!(%error, "cannot fill the gaps in the ledger");
+        }
+        self.retry_expired_bodies().await;
     }
 
     /// Fetches whatever entries the peers have for the gaps within this ledger's retention.

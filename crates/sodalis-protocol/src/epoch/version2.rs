@@ -259,6 +259,7 @@ impl GroupState {
                     hash,
                     signatures,
                     votes,
+                    checkpoint: None,
                 })
             }
         })
