@@ -134,7 +134,7 @@ impl Follower {
     }
 
     /// Returns the peer of `group` at `index`, modulo the number of its peers.
-    fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
+    pub(crate) fn select_peer(&self, group: GroupId, index: u64) -> Option<Peer> {
         self.select_among(&self.peers.borrow(), group, index)
     }
 

@@ -540,6 +540,9 @@ impl Storage {
     }
 
     fn publish_entries(&self, entries: &[Entry]) {
+        if entries.iter().any(|entry| entry.checkpoint.is_some()) {
+            self.backfill_request.notify_one();
+        }
         if let Some(last_entry) = entries.last() {
             *self.contradiction.lock() = None;
             self.publish_head(

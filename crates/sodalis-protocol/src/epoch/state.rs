@@ -40,7 +40,7 @@ pub struct GroupState {
     pub(super) rosters: PerGroup<Arc<Roster>>,
     pub(super) logical_millis: u64,
     pub(super) fence: Fence,
-    pub(super) recovery: RecoveryState,
+    pub(crate) recovery: RecoveryState,
     pub(super) is_in_maintenance: bool,
     pub(super) proposals: ProposalPool,
 }
@@ -140,7 +140,7 @@ impl GroupState {
                 self.fence.apply_record(record);
                 self.recovery.observe_fence(record, &self.fence);
             }
-            Record::Recovery(record) => self.recovery.apply_record(record),
+            Record::Recovery(record) => self.apply_recovery_record(record),
             Record::SetMaintenance(is_in_maintenance) => self.is_in_maintenance = is_in_maintenance,
             Record::AddProposal(proposal) => self.proposals.insert(proposal),
         }
@@ -150,7 +150,7 @@ impl GroupState {
     /// ones. A manifest of 1,000 members has 38 KB, which the log need not repeat.
     pub fn abbreviate_record(&self, record: Record) -> Record {
         match record {
-            Record::Adopt(Entry { epoch, hash, signatures, votes, .. })
+            Record::Adopt(Entry { epoch, hash, signatures, votes, checkpoint: None, .. })
                 if votes.is_empty() && self.find_approved_entry(epoch, hash).is_some() =>
             {
                 Record::AdoptApproved { epoch, hash, signatures }
