@@ -11,8 +11,6 @@ use crate::{GroupId, Party};
 pub struct TrustSet {
     /// The PEM certificate of each certificate authority. A party may have several.
     pub authorities: Vec<(Party, String)>,
-    /// Further authorities, whose certificates count for servers and not for clients.
-    pub server_authorities: Vec<(Party, String)>,
     /// The prefixes that contain each group's nodes. A group without an entry may be anywhere.
     pub networks: BTreeMap<GroupId, Vec<IpNet>>,
     /// The most that a member sends to one group in one epoch. Its quota grows with this.

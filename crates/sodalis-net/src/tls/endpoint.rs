@@ -20,7 +20,6 @@ use super::metrics::TransportMetrics;
 use super::resolver::Resolver;
 use super::socket::Socket;
 use super::threads::IoThreads;
-use super::trust::Role;
 use super::verifier::{PROTOCOL_NAME, create_configs};
 use super::writer::{Outgoing, Pacer};
 use super::{Credentials, TrustStore};
@@ -134,7 +133,7 @@ impl Endpoint {
         let handshake = self.connector.connect(socket_address.ip().into(), carrier);
         let mut stream = handshake.await.map_err(explain_handshake_error)?;
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let (remote, certificates) = self.identify_remote(stream.get_ref().1, Role::Server)?;
+        let (remote, certificates) = self.identify_remote(stream.get_ref().1)?;
         if remote.party != *party {
             return Err(create_protocol_error(format!(
                 "the server's certificate belongs to {}, expected {party}",
@@ -153,7 +152,7 @@ impl Endpoint {
         let handshake = self.acceptor.accept(Socket::new(socket)?);
         let mut stream = Box::new(handshake.await.map_err(explain_handshake_error)?);
         stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_LENGTH));
-        let (remote, certificates) = self.identify_remote(stream.get_ref().1, Role::Client)?;
+        let (remote, certificates) = self.identify_remote(stream.get_ref().1)?;
         let header = FrameHeader::read_from(&mut stream).await?;
         if header.kind != FrameKind::Open {
             return Err(header.create_unexpected_error());
@@ -168,7 +167,6 @@ impl Endpoint {
     fn identify_remote(
         &self,
         session: &CommonState,
-        role: Role,
     ) -> io::Result<(Caller, Vec<CertificateDer<'static>>)> {
         let (Some(PROTOCOL_NAME), Some(certificates)) =
             (session.alpn_protocol(), session.peer_certificates())
@@ -176,7 +174,7 @@ impl Endpoint {
             return Err(create_version_error());
         };
         let remote =
-            self.trust.identify_certificate(certificates, role, self.trust.clock.get_unix_time());
+            self.trust.identify_certificate(certificates, self.trust.clock.get_unix_time());
         Ok((remote.map_err(create_protocol_error)?, certificates.to_vec()))
     }
 }

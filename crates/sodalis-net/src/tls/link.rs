@@ -15,7 +15,6 @@ use super::frame::{
     FrameHeader, FrameKind, HEADER_LENGTH, Head, PartialMessage, Status, create_protocol_error,
 };
 use super::threads::Workload;
-use super::trust::Role;
 use super::writer::{Outgoing, write_messages};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::paths::Route;
@@ -121,7 +120,7 @@ impl LinkTask {
         let (reader, writer) = tokio::io::split(stream);
         let pacer = endpoint.find_pacer(&remote.party).filter(|_| self.lane == Lane::Bulk);
         tokio::select! {
-            () = endpoint.trust.wait_for_revocation(&certificates, Role::Server, &remote) => {
+            () = endpoint.trust.wait_for_revocation(&certificates, &remote) => {
                 Err(io::Error::other("the server's certificate is no longer trusted"))
             }
             result = self.detect_silence() => result,

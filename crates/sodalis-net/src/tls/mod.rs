@@ -77,11 +77,8 @@ impl TlsTransport {
         trust: TrustStore,
         pacing_mbit_per_second: Option<NonZeroU32>,
     ) -> Result<Arc<Self>, TrustError> {
-        let identity = trust.identify_certificate(
-            &credentials.0.cert,
-            trust::Role::Server,
-            trust.clock.get_unix_time(),
-        )?;
+        let identity =
+            trust.identify_certificate(&credentials.0.cert, trust.clock.get_unix_time())?;
         Self::with_identity(credentials, identity, trust, pacing_mbit_per_second)
     }
 
@@ -100,7 +97,6 @@ impl TlsTransport {
     pub fn identify_own_certificate(&self) -> Result<Caller, TrustError> {
         self.endpoint.trust.identify_certificate(
             &self.endpoint.credentials.0.lock().cert,
-            trust::Role::Server,
             self.get_clock().get_unix_time(),
         )
     }
@@ -131,11 +127,8 @@ impl TlsTransport {
         if current.lock().cert[0] == *certificate {
             return Ok(false);
         }
-        let owner = trust.identify_certificate(
-            &credentials.0.cert,
-            trust::Role::Client,
-            self.get_clock().get_unix_time(),
-        )?;
+        let owner =
+            trust.identify_certificate(&credentials.0.cert, self.get_clock().get_unix_time())?;
         let Caller { party, name } = &self.identity;
         anyhow::ensure!(owner == self.identity, "it does not belong to {name} of {party}");
         self.expiry_seconds.set(trust::parse_expiry_seconds(certificate)?);

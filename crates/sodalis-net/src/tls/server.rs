@@ -18,7 +18,6 @@ use super::frame::Purpose;
 use super::handshakes::{Eviction, HandshakeTable};
 use super::links::TlsLinks;
 use super::threads::Workload;
-use super::trust::Role;
 use crate::Router;
 use crate::limits::{Quota, Reservation, ServerLimits};
 use crate::listener::get_descriptor_limit;
@@ -146,7 +145,7 @@ impl Server {
         };
         tokio::select! {
             biased;
-            () = self.endpoint.trust.wait_for_revocation(&certificates, Role::Client, &remote) => Ok(()),
+            () = self.endpoint.trust.wait_for_revocation(&certificates, &remote) => Ok(()),
             result = serve => result,
         }
     }

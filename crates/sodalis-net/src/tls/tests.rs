@@ -257,25 +257,6 @@ async fn removing_a_member_closes_its_connections_only() {
 }
 
 #[tokio::test]
-async fn server_authority_identifies_a_server_and_admits_no_client() {
-    let fixture = Fixture::start_servers(|_| {}).await;
-    let restrict_authority = |trusted: &mut TrustSet, party: Party| {
-        let authorities = trusted.authorities.extract_if(.., |(owner, _)| *owner == party);
-        trusted.server_authorities.extend(authorities);
-    };
-    let mut trusted = TrustSet::clone(&fixture.consortium.borrow());
-    restrict_authority(&mut trusted, SERVER);
-    let trust = TrustStore::follow_consortium(watch::channel(Arc::new(trusted)).1);
-    let credentials = issue_credentials(&fixture.authorities[&get_member(0)]);
-    let client = Client::new(TlsTransport::new(&credentials, trust, None).unwrap());
-    let call = fixture.start_blocked_call(&client, 0).await;
-
-    fixture.consortium.send_modify(|it| restrict_authority(Arc::make_mut(it), get_member(0)));
-    assert_error_contains(call.await.unwrap(), "connection failed");
-    assert_error_contains(fixture.call_echo(&client, 0).await, "connection failed");
-}
-
-#[tokio::test]
 async fn oversized_request_is_refused_and_the_connection_stays_usable() {
     let fixture = Fixture::start_servers(|limits| limits.member.max_request_bytes = 100_000).await;
     let client = fixture.create_client(0);

@@ -59,21 +59,12 @@ impl std::fmt::Debug for AuthorityFilter {
     }
 }
 
-/// The side of a connection that presents a certificate.
-#[derive(Clone, Copy)]
-pub(super) enum Role {
-    Client,
-    Server,
-}
-
 /// `anchors[index]` belongs to `parties[index]`, and is parsed from `pems[index]`.
 #[derive(Debug, Default)]
 struct Authorities {
     parties: Vec<Party>,
     pems: Vec<String>,
     anchors: Vec<TrustAnchor<'static>>,
-    /// How many of the last `anchors` are [`TrustSet::server_authorities`].
-    server_anchor_count: usize,
     /// Where the nodes of each group may be. A group without an entry may be anywhere.
     networks: BTreeMap<GroupId, Vec<IpNet>>,
 }
@@ -139,10 +130,9 @@ impl TrustStore {
     pub(super) fn identify_certificate(
         &self,
         certificates: &[CertificateDer<'_>],
-        role: Role,
         now: UnixTime,
     ) -> Result<Caller, TrustError> {
-        self.select_certificate(certificates, role, now).map(|(_, owner)| owner)
+        self.select_certificate(certificates, now).map(|(_, owner)| owner)
     }
 
     /// Returns the index and owner of the first certificate that names a known authority. It needs
@@ -151,7 +141,6 @@ impl TrustStore {
     fn select_certificate(
         &self,
         certificates: &[CertificateDer<'_>],
-        role: Role,
         now: UnixTime,
     ) -> Result<(usize, Caller), TrustError> {
         let mut first_key = None;
@@ -162,7 +151,7 @@ impl TrustStore {
             if *first_key.get_or_insert_with(|| key.clone()) != key {
                 break;
             }
-            match self.verify_certificate(&certificate, role, now) {
+            match self.verify_certificate(&certificate, now) {
                 Err(TrustError::UnknownAuthority) => {}
                 verified => return verified.map(|owner| (index, owner)),
             }
@@ -173,15 +162,10 @@ impl TrustStore {
     fn verify_certificate(
         &self,
         certificate: &EndEntityCert<'_>,
-        role: Role,
         now: UnixTime,
     ) -> Result<Caller, TrustError> {
         let authorities = self.authorities.borrow();
-        let Authorities { anchors, server_anchor_count, .. } = &*authorities;
-        let anchors = match role {
-            Role::Client => &anchors[..anchors.len() - server_anchor_count],
-            Role::Server => &anchors[..],
-        };
+        let anchors = &authorities.anchors;
         let (algorithms, usage) = (webpki::ALL_VERIFICATION_ALGS, KeyUsage::client_auth());
         let path = certificate
             .verify_for_usage(algorithms, anchors, &[], now, usage, None, None)
@@ -207,13 +191,12 @@ impl TrustStore {
     pub(super) async fn wait_for_revocation(
         &self,
         certificates: &[CertificateDer<'_>],
-        role: Role,
         owner: &Caller,
     ) {
         let mut changes = self.authorities.subscribe();
         loop {
             let now = self.clock.get_unix_time();
-            let selected = self.select_certificate(certificates, role, now).ok();
+            let selected = self.select_certificate(certificates, now).ok();
             let Some((index, _)) = selected.filter(|(_, caller)| caller == owner) else { return };
             let Ok(expiry_seconds) = parse_expiry_seconds(&certificates[index]) else { return };
             // The certificate is valid throughout the second `expiry_seconds`.
@@ -240,14 +223,9 @@ impl Authorities {
     /// Skips an unusable authority, so that one party's mistake does not lock out the others.
     fn parse_set(trusted: &TrustSet) -> Self {
         let mut authorities = Self { networks: trusted.networks.clone(), ..Self::default() };
-        for (list, is_for_servers) in
-            [(&trusted.authorities, false), (&trusted.server_authorities, true)]
-        {
-            for (party, pem) in list {
-                match authorities.add_authority(party.clone(), pem) {
-                    Ok(()) => authorities.server_anchor_count += usize::from(is_for_servers),
-                    Err(error) => tracing::error!(%error, "ignoring a certificate authority"),
-                }
+        for (party, pem) in &trusted.authorities {
+            if let Err(error) = authorities.add_authority(party.clone(), pem) {
+                tracing::error!(%error, "ignoring a certificate authority");
             }
         }
         authorities
@@ -313,7 +291,7 @@ mod tests {
         let identify_with_offset = |hours: i64| {
             let seconds = UnixTime::now().as_secs().saturating_add_signed(hours * 3600);
             let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
-            trust.identify_certificate(from_ref(&certificate), Role::Client, now)
+            trust.identify_certificate(from_ref(&certificate), now)
         };
         for hours in [-24, -1, 0, 1, 24] {
             assert_eq!(
@@ -337,7 +315,7 @@ mod tests {
                 .unwrap();
         let certificate =
             CertificateDer::from_pem_slice(issued.certificate_pem.as_bytes()).unwrap();
-        let revocation = trust.wait_for_revocation(from_ref(&certificate), Role::Client, &owner);
+        let revocation = trust.wait_for_revocation(from_ref(&certificate), &owner);
         timeout(Duration::from_secs(30), revocation)
             .await
             .expect("the certificate is still in use");
@@ -354,9 +332,8 @@ mod tests {
                 issue_certificates(&[&unknown.key_pem, &known.key_pem], &owner.name).unwrap();
             Credentials::from_pem(&issued.certificate_pem, &issued.key_pem).unwrap().0.cert.clone()
         });
-        let identify_owner = |certificates: &[_]| {
-            trust.identify_certificate(certificates, Role::Client, UnixTime::now())
-        };
+        let identify_owner =
+            |certificates: &[_]| trust.identify_certificate(certificates, UnixTime::now());
         assert_eq!(identify_owner(&own), Ok(owner));
         assert_eq!(identify_owner(&own[..1]), Err(TrustError::UnknownAuthority));
         assert_eq!(

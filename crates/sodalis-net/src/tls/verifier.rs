@@ -15,7 +15,6 @@ use rustls::{
 use sodalis_base::Party;
 
 use super::credentials::CurrentCredentials;
-use super::trust::Role;
 use super::{TrustError, TrustStore};
 use crate::paths::PROBE_PADDING_LENGTH;
 
@@ -80,11 +79,9 @@ impl Verifier {
         &self,
         certificate: &CertificateDer<'_>,
         alternatives: &[CertificateDer<'_>],
-        role: Role,
     ) -> Result<Party, Error> {
         let certificates = [std::slice::from_ref(certificate), alternatives].concat();
-        match self.trust.identify_certificate(&certificates, role, self.trust.clock.get_unix_time())
-        {
+        match self.trust.identify_certificate(&certificates, self.trust.clock.get_unix_time()) {
             Ok(owner) => Ok(owner.party),
             Err(TrustError::UnknownAuthority) => Err(CertificateError::UnknownIssuer.into()),
             Err(error) => Err(CertificateError::Other(OtherError(Arc::new(error))).into()),
@@ -133,8 +130,7 @@ impl ServerCertVerifier for Verifier {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_certificate(certificate, alternatives, Role::Server)
-            .map(|_| ServerCertVerified::assertion())
+        self.verify_certificate(certificate, alternatives).map(|_| ServerCertVerified::assertion())
     }
 
     implement_signature_verification!();
@@ -152,7 +148,7 @@ impl ClientCertVerifier for Verifier {
         alternatives: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let party = self.verify_certificate(certificate, alternatives, Role::Client)?;
+        let party = self.verify_certificate(certificate, alternatives)?;
         if matches!(self.own_party, Party::Member(_)) && party != self.own_party {
             let error = TrustError::OtherParty { party, expected: self.own_party.clone() };
             return Err(CertificateError::Other(OtherError(Arc::new(error))).into());

@@ -49,10 +49,6 @@ impl SignedConfiguration {
         Self { signatures: Some(signatures), configuration, record: None }
     }
 
-    pub fn create_abandoned(configuration: Configuration) -> Self {
-        Self { signatures: None, configuration, record: None }
-    }
-
     /// Returns the entry that has recorded this version.
     pub fn find_entry(&self) -> Option<Entry> {
         let VersionRecord { earliest_epoch, operator_signatures, entry } = self.record.clone()?;
@@ -172,17 +168,6 @@ impl Consortium {
             })
     }
 
-    /// Checks that `proposal` can follow this history and `abandoned`.
-    pub fn check_proposal(
-        &self,
-        abandoned: &[Configuration],
-        proposal: &Configuration,
-    ) -> Result<(), ConfigurationError> {
-        let mut extended = self.clone();
-        (abandoned.iter().chain([proposal]).cloned())
-            .try_for_each(|it| extended.push_version(SignedConfiguration::create_abandoned(it)))
-    }
-
     /// Validates `version` as the successor of the latest version, and appends it.
     pub fn append_version(
         &mut self,
@@ -280,10 +265,6 @@ impl Consortium {
 
     fn is_recorded(&self, version: u32) -> bool {
         self.versions[version as usize - 1].record.is_some()
-    }
-
-    pub fn find_hash(&self, version: u32) -> Option<Digest> {
-        self.hashes.get((version as usize).checked_sub(1)?).copied()
     }
 
     pub fn find_version(&self, version: u32) -> Option<&Configuration> {

@@ -122,7 +122,7 @@ fn abandoned_version_is_covered_by_its_successor_and_approves_nothing() {
     handover.groups.c.signing_key = TestConsortium::get_rotated_key(&party).get_public_key();
     let mut next = handover.create_successor(epoch + 9);
     next.groups = first.get_latest().groups.clone();
-    let abandoned = SignedConfiguration::create_abandoned(handover);
+    let abandoned = SignedConfiguration { signatures: None, configuration: handover, record: None };
 
     let mut on_abandoned = TestConsortium::sign_configuration(next.clone());
     on_abandoned.signatures.as_mut().unwrap().c =

@@ -63,7 +63,8 @@ fn create_abandoning_history(first: &Consortium) -> Consortium {
     let abandoned = first.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 1);
     let mut next = abandoned.create_successor(abandoned.first_epoch);
     next.base_version = Some(1);
-    let abandoned = SignedConfiguration::create_abandoned(abandoned);
+    let abandoned =
+        SignedConfiguration { signatures: None, configuration: abandoned, record: None };
     first.create_extension(&[abandoned, TestConsortium::sign_configuration(next)]).unwrap()
 }
 

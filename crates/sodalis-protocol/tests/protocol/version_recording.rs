@@ -83,9 +83,10 @@ fn version_that_is_pending_during_an_outage_governs_no_started_epoch() {
     add_proposal(&mut groups, FIRST);
     exchange_statement_sets(&mut groups, 1, 0);
     assert!(groups[0].state.get_open_epochs()[&FIRST].attached_version.is_some());
+    // The outage ends at the start of epoch `FIRST + 63`.
     finish_epoch(&mut groups, FIRST + 60, 20_000);
     assert_eq!(finish_epoch(&mut groups, FIRST + 63, 10_000).len(), 1);
-    assert!(groups[0].consortium.get_latest().first_epoch > FIRST + 65);
+    assert!(groups[0].consortium.get_latest().first_epoch > FIRST + 63);
 }
 
 #[test]

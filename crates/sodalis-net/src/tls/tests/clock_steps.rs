@@ -38,8 +38,7 @@ async fn forward_step_expires_no_certificate_once_consortium_time_refutes_it() {
     client.get_clock().report_offset(-1);
     let endpoint::Connection { certificates, remote, .. } =
         connect_to_server(&client, &credentials).await.unwrap();
-    let revocation =
-        client.endpoint.trust.wait_for_revocation(&certificates, trust::Role::Server, &remote);
+    let revocation = client.endpoint.trust.wait_for_revocation(&certificates, &remote);
     assert!(revocation.now_or_never().is_none());
 }
 

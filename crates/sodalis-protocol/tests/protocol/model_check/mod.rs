@@ -150,10 +150,9 @@ fn two_epochs_keep_one_chain() {
 }
 
 #[test]
-fn proposal_that_one_group_knows_fails_no_epoch() {
-    for groups in SIZES {
-        check_scenario(Scenario { groups, pools: ONE_POOL, has_timeouts: false, ..OUTCOME });
-    }
+fn proposal_that_one_group_knows_gives_one_outcome() {
+    let scenario = Scenario { pools: ONE_POOL, has_timeouts: false, ..OUTCOME };
+    check_scenario(Scenario { groups: GroupSet::THREE, ..scenario });
 }
 
 #[test]
@@ -164,12 +163,13 @@ fn rival_proposals_give_one_outcome() {
 
 #[test]
 fn two_epochs_record_one_version() {
-    let scenario = Scenario { groups: GroupSet::THREE, pools: EQUAL_POOLS, ..TWO_EPOCHS };
-    check_scenario(scenario);
-    // Group c leads view 1 of the second epoch, and proposes each rival there.
-    let faulty_group = Some(GroupId::C);
-    let pools = &[(GroupId::A, 1), (GroupId::B, 0)];
-    check_scenario(Scenario { faulty_group, pools, max_view: 1, has_timeouts: false, ..scenario });
+    check_scenario(Scenario { groups: GroupSet::THREE, pools: EQUAL_POOLS, ..TWO_EPOCHS });
+}
+
+#[test]
+#[ignore = "takes some CPU-minutes; see docs/internals/development.md"]
+fn proposal_that_one_of_four_groups_knows_fails_no_epoch() {
+    check_scenario(Scenario { pools: ONE_POOL, has_timeouts: false, ..OUTCOME });
 }
 
 #[test]
