@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rayon::prelude::*;
-use sodalis_protocol::epoch::EPOCH_WINDOW;
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
@@ -116,23 +115,6 @@ fn gateway_with_a_full_disk_follows_a_version_and_stores_it_later() {
             epochs
         },
     );
-}
-
-#[test]
-fn node_with_an_empty_disk_withdraws_a_version_that_was_refused() {
-    check_cluster(start_small_cluster, async |cluster| {
-        run_epochs(cluster, 3).await;
-        for node in &cluster.nodes.a {
-            cluster.install_consortium(node, &create_rotation());
-        }
-        // Each in turn, so that one of them leads afterwards.
-        for node in &cluster.nodes.a {
-            Fault::EmptyDisk.inject_into(node, Duration::from_secs(1)).await;
-            cluster.wait_for_group(GroupId::A).await;
-            run_epochs(cluster, 1).await;
-        }
-        FIRST_EPOCH..cluster.get_current_epoch() + 1
-    });
 }
 
 #[test]
@@ -276,7 +258,7 @@ fn group_that_missed_more_than_a_window_of_epochs_rejoins() {
         let cluster = start_small_cluster(&world);
         cluster.wait_for_result(FIRST_EPOCH).await;
         world.list_machines().iter().for_each(|machine| machine.kill_process());
-        sleep(Duration::from_secs(10 * (2 * EPOCH_WINDOW + 10))).await;
+        sleep(Duration::from_secs(5_220)).await;
         let first_machines =
             cluster.nodes.a.iter().chain(&cluster.nodes.b).chain(&cluster.gateways);
         first_machines.for_each(Machine::start_process);

@@ -42,7 +42,7 @@ impl Replay {
     pub async fn open_for_cluster(cluster: &ClusterDirectory) -> anyhow::Result<Self> {
         let consortium: Arc<Consortium> =
             Arc::new(parse_file(&cluster.get_consortium_path(), str::parse)?);
-        let (_, consortium_receiver) = watch::channel(consortium.clone());
+        let (history, consortium_receiver) = watch::channel(consortium.clone());
         let mut submitters = Vec::new();
         for name in &cluster.get_specification().members {
             let key_directory = cluster.get_process_directory(Role::Gateway, name).join("keys");
@@ -58,11 +58,7 @@ impl Replay {
             });
         }
         let host = SystemHost::open_directory(&cluster.get_path().join("replay"))?;
-        Ok(Self {
-            consortium,
-            submitters,
-            ledger: Ledger::open_on_host(host, consortium_receiver).await?,
-        })
+        Ok(Self { consortium, submitters, ledger: Ledger::open_on_host(host, history).await? })
     }
 
     /// Submits every epoch of `recording`, and writes the verified results to `output`.
