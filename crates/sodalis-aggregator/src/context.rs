@@ -13,7 +13,7 @@ use sodalis_net::time::TimeEstimator;
 use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::acceptance::AcceptanceCertificate;
-use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::config::{ClockKind, Tenure};
 use sodalis_protocol::epoch::{GroupState, Record, Roster};
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Keyring, Name, Party};
 use sodalis_sketch::Layout;
@@ -169,8 +169,35 @@ impl NodeContext {
             .is_ok_and(|duration| duration < Duration::from_millis(deadline_ms))
     }
 
+    /// Returns the epochs in which this node's operator runs the group.
+    pub fn get_tenure(&self) -> Tenure {
+        self.get_consortium().get_tenure(self.group, &self.keyring.borrow())
+    }
+
+    /// Fails unless this node's operator [represents its group](Tenure::is_active).
+    pub fn check_tenure(&self) -> Result<(), CallError> {
+        let (group, epoch) = (self.group, self.replica.get_state().get_head().next_epoch);
+        let create_error = || {
+            CallError::Unavailable(format!(
+                "this operator does not run group {group} in epoch {epoch}"
+            ))
+        };
+        self.get_tenure().is_active(epoch).then_some(()).ok_or_else(create_error)
+    }
+
+    /// Returns the groups of the epochs that are not final.
+    pub fn list_groups(&self) -> GroupSet {
+        self.get_consortium().list_groups_from(self.replica.get_state().get_head().next_epoch)
+    }
+
     pub fn list_other_groups(&self) -> GroupSet {
-        self.consortium.borrow().get_groups().without(self.group)
+        self.list_groups().without(self.group)
+    }
+
+    /// Returns the voters of `group` to which this group sends its statements and reports.
+    pub fn list_recipients(&self, group: GroupId) -> BTreeSet<Peer> {
+        let is_peer = self.list_other_groups().contains(&group) && self.check_tenure().is_ok();
+        if is_peer { self.list_voters(group) } else { BTreeSet::new() }
     }
 
     /// Includes the configured endpoints, in case all voters that the roster names are gone.

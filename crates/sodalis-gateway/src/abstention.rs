@@ -87,7 +87,7 @@ impl Gateway {
             biased;
             () = self.ledger.wait_for_epoch(epoch) => {}
             () = self.sleep_until_or_step_back(sealed_millis, epoch) => {}
-            _ = join_all(consortium.get_groups().into_iter().map(|group| self.send_abstention(group, &request))) => {}
+            _ = join_all(consortium.get_configuration(epoch).get_groups().into_iter().map(|group| self.send_abstention(group, &request))) => {}
         }
     }
 

@@ -8,7 +8,7 @@ use sodalis_net::time::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS, TimeRep
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::liveness::{GroupReport, Turn, find_second_highest, find_silent_groups};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Party, PerGroup};
 use sodalis_submitter::list_current_peers;
 use tokio::time::sleep;
 
@@ -54,7 +54,49 @@ pub struct GroupHealth {
 }
 
 impl Gateway {
-    pub(super) async fn poll_group(&self, group: GroupId) -> Infallible {
+    /// Returns the health of the groups of the current epoch.
+    pub(super) fn get_group_health(&self) -> PerGroup<GroupHealth> {
+        let groups = self.get_consortium().get_configuration(self.get_current_epoch()).get_groups();
+        let health = self.group_health.lock();
+        PerGroup::from_fn(groups, |group| health[group].clone())
+    }
+
+    /// Returns the groups of the epochs that are not final.
+    pub(super) fn list_groups(&self) -> GroupSet {
+        self.get_consortium().list_groups_from(self.ledger.get_head().next_epoch)
+    }
+
+    /// Polls `group` while an epoch that is not final has it.
+    pub(super) async fn follow_group(&self, group: GroupId) -> Infallible {
+        let mut histories = self.consortium.clone();
+        loop {
+            let consortium = histories.borrow_and_update().clone();
+            let next_version =
+                consortium.list_versions_from(self.ledger.get_head().next_epoch).nth(1);
+            let last_epoch = next_version.and_then(|it| it.first_epoch.get_previous());
+            let is_listed = self.list_groups().contains(&group);
+            if !is_listed {
+                self.forget_group(group);
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = histories.changed() => {}
+                () = self.ledger.wait_for_epoch(last_epoch.unwrap_or(Epoch(u64::MAX))) => {}
+                never = self.poll_group(group), if is_listed => return never,
+            }
+        }
+    }
+
+    fn forget_group(&self, group: GroupId) {
+        self.group_health.lock()[group] = GroupHealth::default();
+        self.peers.send_if_modified(|peers| {
+            peers.extract_if(.., |it| it.party == Party::Group(group)).count() > 0
+        });
+        self.client.set_group_nodes(group, []);
+        self.metrics.remove_group(group);
+    }
+
+    async fn poll_group(&self, group: GroupId) -> Infallible {
         sodalis_ledger::register_group_nodes(
             &self.client,
             &self.get_consortium(),
@@ -63,7 +105,7 @@ impl Gateway {
             &Default::default(),
             None,
         );
-        self.metrics.set_group_reachable(group, false);
+        self.metrics.set_group_reachable(group, self.group_health.lock()[group].is_reachable);
         let mut node_index = self.host.generate_public_random() as usize;
         let (mut failure_count, mut was_imprecise) = (0, false);
         loop {
@@ -212,14 +254,17 @@ impl Gateway {
 
     /// Derives the silent groups and the spare from the reports of the reachable groups.
     fn apply_group_reports(&self) {
+        let groups = self.list_groups();
+        let has_spare =
+            self.get_consortium().get_configuration(self.get_current_epoch()).get_groups()
+                == GroupSet::FOUR;
         let mut health = self.group_health.lock();
-        let groups = health.get_groups();
         let reports = health.iter_values().filter(|it| it.is_reachable).map(|it| &it.report);
         let silent_groups = find_silent_groups(reports.clone(), groups);
         let spare = Turn::adopt_turns(reports.map(|report| report.turn)).get_spare(groups);
         for group in groups {
             health[group].is_silent = silent_groups.contains(&group);
-            health[group].is_spare = spare == Some(group);
+            health[group].is_spare = has_spare && spare == Some(group);
             self.uploader
                 .set_reachable(group, health[group].is_reachable && !health[group].is_silent);
         }

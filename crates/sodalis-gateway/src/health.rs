@@ -192,7 +192,7 @@ impl Gateway {
 
     /// A submission needs at least two groups.
     pub(super) fn check_groups(&self) -> Finding {
-        let health = self.group_health.lock();
+        let health = self.get_group_health();
         let unreachable = health.iter_by_group().filter(|(_, health)| !health.is_reachable);
         let names: Vec<_> = unreachable.map(|(group, _)| group.to_string()).collect();
         (names.len() > 1).then(|| (format!("groups {} are unreachable", names.join(", ")), true))
@@ -210,7 +210,7 @@ impl Gateway {
             Some(format!("group {group} {state}"))
         };
         let texts =
-            Vec::from_iter(self.group_health.lock().iter_by_group().filter_map(describe_group));
+            Vec::from_iter(self.get_group_health().iter_by_group().filter_map(describe_group));
         (!texts.is_empty()).then(|| texts.join(", "))
     }
 

@@ -40,7 +40,7 @@ use sodalis_host::Host;
 use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::config::Approvals;
-use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup};
+use sodalis_protocol::{Consortium, Epoch, GroupSet, Keyring, Name, PerGroup};
 use sodalis_sketch::CountBaselines;
 use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
@@ -138,14 +138,13 @@ impl Gateway {
         metrics.alarms.set(alarms.len() as i64);
         let founders =
             Approvals::from_version(consortium.borrow().get_configuration(Epoch(0)), None);
-        let groups = consortium.borrow().get_groups();
         let peers = watch::Sender::new(list_current_peers(&consortium.borrow(), epoch));
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
             clock: SharedClock::new(host.get_unix_millis()),
             has_ledger_confirmed_time: Mutex::default(),
-            group_health: Mutex::new(PerGroup::from_fn(groups, |_| GroupHealth::default())),
+            group_health: Mutex::default(),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
             approvals: watch::Sender::new(founders),
@@ -174,11 +173,7 @@ impl Gateway {
 
     /// Submits what `source` reports and follows the ledger, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>, source: Arc<dyn ReportSource>) -> Infallible {
-        let polls = self
-            .get_consortium()
-            .get_groups()
-            .into_iter()
-            .map(|group| Box::pin(self.poll_group(group)));
+        let polls = GroupSet::FOUR.into_iter().map(|group| Box::pin(self.follow_group(group)));
         tokio::select! {
             biased;
             never = self.clone().submit_epochs(source) => never,

@@ -147,6 +147,10 @@ impl Metrics {
             .set(is_reachable.into());
     }
 
+    pub fn remove_group(&self, group: GroupId) {
+        self.group_reachable.remove(&[("group", group.to_string())]);
+    }
+
     pub fn set_problem(&self, kind: &str, exists: bool) {
         self.problems.get_or_create(&[("kind", kind.to_owned())]).set(exists.into());
     }

@@ -231,7 +231,7 @@ impl Follower {
     fn list_body_sources(&self, epoch: Epoch, failure_count: usize) -> Vec<Peer> {
         let consortium = self.ledger.storage.consortium.borrow().clone();
         let mut members = consortium.get_configuration(epoch).members.keys();
-        let mut groups = consortium.get_groups().to_vec();
+        let mut groups = consortium.list_groups_from(epoch).to_vec();
         let group_count = groups.len();
         let position = (members.position(|name| Some(name) == self.member.as_ref()))
             .unwrap_or_else(|| self.ledger.host.generate_public_random() as u32 as usize)

@@ -13,7 +13,7 @@ use sodalis_net::timeouts::{
     MIN_RETRY_DELAY,
 };
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::{Epoch, GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -121,8 +121,7 @@ impl Follower {
     }
 
     pub async fn run_tasks(&self) -> Infallible {
-        let polls =
-            self.ledger.get_groups().into_iter().map(|group| Box::pin(self.follow_group(group)));
+        let polls = GroupSet::FOUR.into_iter().map(|group| Box::pin(self.follow_group(group)));
         tokio::select! {
             biased;
             (never, ..) = select_all(polls) => never,
@@ -151,6 +150,10 @@ impl Follower {
         let mut peer_index = 0;
         let mut backoff = self.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
+            // A version may add the group later.
+            let has_nodes =
+                |peers: &Vec<Peer>| peers.iter().any(|it| it.party == Party::Group(group));
+            drop(self.peers.clone().wait_for(has_nodes).await);
             let mut empty_poll_count = 0;
             while empty_poll_count < MAX_EMPTY_POLL_COUNT
                 && let Some(peer) = self.select_peer(group, peer_index)

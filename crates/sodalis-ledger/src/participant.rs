@@ -68,6 +68,15 @@ impl Participant {
             opened => opened?,
         };
         transport.check_party(party)?;
+        if let Party::Group(group) = *party {
+            let (history, keyring) = (versions.watch_consortium(), keyring.subscribe());
+            // The group's predecessor or successor must not act as one of this operator's nodes.
+            transport.restrict_authorities(move |party, pem| {
+                let history = history.borrow().clone();
+                *party != Party::Group(group)
+                    || history.is_own_authority(group, &keyring.borrow(), pem)
+            });
+        }
         let (consortium_path, key_directory) = (consortium_path.into(), key_directory.into());
         Ok(Self {
             host,

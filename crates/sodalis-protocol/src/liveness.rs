@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::Quorums;
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, GroupId, GroupSet, Triple};
+use crate::{Consortium, Epoch, GroupId, GroupSet, Triple};
 
 /// The most epochs in [`GroupReport::delays`].
 pub const MAX_DELAY_COUNT: usize = 32;
@@ -88,7 +88,10 @@ fn list_delays(reports: &GroupReports) -> impl Iterator<Item = (Epoch, Turn)> {
 /// What a group concludes from the reports of all groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LivenessView {
+    /// The groups of any epoch that is not final.
     groups: GroupSet,
+    /// The groups of each version that governs such an epoch, by its first epoch.
+    version_groups: BTreeMap<Epoch, GroupSet>,
     pub own_report: GroupReport,
     /// The groups that two groups suspect.
     pub silent_groups: GroupSet,
@@ -115,13 +118,32 @@ impl LivenessView {
     pub fn new(groups: GroupSet) -> Self {
         let (own_report, silent_groups, delayed_epochs, turns, max_reported_turn) =
             Default::default();
-        Self { groups, own_report, silent_groups, delayed_epochs, turns, max_reported_turn }
+        Self {
+            groups,
+            version_groups: BTreeMap::new(),
+            own_report,
+            silent_groups,
+            delayed_epochs,
+            turns,
+            max_reported_turn,
+        }
     }
 
-    /// Returns `None` for a consortium of three groups. A change applies only to epochs that have not
+    /// Follows the versions of `consortium` that govern `next_epoch` or a later epoch.
+    pub fn update_groups(&mut self, consortium: &Consortium, next_epoch: Epoch) {
+        let versions = consortium.list_versions_from(next_epoch);
+        self.version_groups = versions.map(|it| (it.first_epoch, it.get_groups())).collect();
+        self.groups = consortium.list_groups_from(next_epoch);
+    }
+
+    fn get_groups(&self, epoch: Epoch) -> GroupSet {
+        self.version_groups.range(..=epoch).next_back().map_or(self.groups, |(_, groups)| *groups)
+    }
+
+    /// Returns `None` for an epoch with three groups. A change applies only to epochs that have not
     /// closed.
     pub fn get_spare(&self, epoch: Epoch) -> Option<GroupId> {
-        self.get_turn(epoch).get_spare(self.groups)
+        self.get_turn(epoch).get_spare(self.get_groups(epoch))
     }
 
     /// Returns the spare of the epochs that have not closed.
@@ -146,7 +168,7 @@ impl LivenessView {
     /// Returns the triples that must evaluate `epoch`: the primaries, the triple without each silent
     /// group, and all triples once the epoch is delayed.
     pub fn list_running_triples(&self, epoch: Epoch) -> impl Iterator<Item = Triple> {
-        self.groups.list_triples().filter(move |triple| {
+        self.get_groups(epoch).list_triples().filter(move |triple| {
             self.get_spare(epoch).is_none_or(|spare| !triple.contains(spare))
                 || self.silent_groups.contains(&triple.get_excluded())
                 || self.is_delayed(epoch)

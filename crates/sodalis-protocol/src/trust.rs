@@ -2,21 +2,46 @@
 
 use sodalis_base::trust::{TrustSet, TrustSource};
 
-use crate::{Consortium, Party};
+use crate::{Configuration, Consortium, GroupId, GroupSet, Party};
 
 /// How long a superseded configuration stays trusted, so that its last epochs can finish.
 const GRACE_MILLIS: u64 = 60_000;
 
+/// Covers the interval at which a process refreshes its trust set.
+const REVOCATION_LEAD_MILLIS: u64 = 5_000;
+
+impl Consortium {
+    /// Returns whether the operator that `group` has in `configuration` is replaced and no longer needed.
+    ///
+    /// Among four groups, the others can finish its last epoch, so it is revoked before the first upload to
+    /// its successor. Among three, it has `GRACE_MILLIS`.
+    fn is_operator_revoked(
+        &self,
+        group: GroupId,
+        configuration: &Configuration,
+        unix_millis: u64,
+    ) -> bool {
+        let is_due = |later: &Configuration| {
+            later.replaced_group == Some(group)
+                && self.get_close_millis(later.first_epoch)
+                    <= unix_millis.saturating_add(REVOCATION_LEAD_MILLIS)
+        };
+        self.list_later_handovers(group, configuration.first_epoch).next().is_some()
+            || configuration.get_groups() == GroupSet::FOUR
+                && self.list_versions_from(configuration.first_epoch).skip(1).any(is_due)
+    }
+}
+
 impl TrustSource for Consortium {
     /// Trusts the authorities of the configuration in effect, of later ones, and for
-    /// `GRACE_MILLIS` those of its predecessor, but none of a replaced group.
+    /// `GRACE_MILLIS` those of its predecessor, but none of a revoked operator.
     fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
         let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
         let mut trusted = TrustSet::default();
         for configuration in self.list_versions_from(oldest_epoch) {
             let is_replaced = |party: &Party| {
                 matches!(party, Party::Group(group)
-                    if self.list_later_handovers(*group, configuration.first_epoch).next().is_some())
+                    if self.is_operator_revoked(*group, configuration, unix_millis))
             };
             for (id, group) in configuration.groups.iter_by_group() {
                 if !is_replaced(&Party::Group(id)) {

@@ -41,10 +41,13 @@ pub async fn probe_group(
     group: GroupId,
     suspected_groups: &watch::Sender<GroupSet>,
 ) -> Infallible {
-    let list_peers = || (context.list_voters(group), list_counted_voters(context, group));
+    let list_peers = || (context.list_recipients(group), list_counted_voters(context, group));
     loop {
         let peers = list_peers();
         let (recipients, voters) = &peers;
+        if recipients.is_empty() {
+            suspected_groups.send_modify(|groups| *groups = groups.without(group));
+        }
         // A suspicion, which may be that of the previous leader, lasts until the voters answer.
         let is_suspected = suspected_groups.borrow().contains(&group);
         let down_peers = Mutex::new(if is_suspected { voters.clone() } else { BTreeSet::new() });

@@ -47,6 +47,9 @@ impl NodeContext {
             return Err(CallError::Unavailable(contradiction));
         }
         let state = self.get_current_state()?;
+        if state.get_head().next_epoch >= self.get_tenure().end_epoch {
+            self.check_tenure()?;
+        }
         let group_millis = self.get_group_millis()?;
         self.check_freshness()?;
         self.check_readiness().map_err(CallError::from_unavailability)?;
@@ -80,7 +83,7 @@ impl NodeContext {
         }
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
         let mut unknown_groups = self.list_other_groups().into_iter().filter(is_unknown);
-        let groups = self.get_consortium().get_groups();
+        let groups = self.list_groups();
         let spare_count = groups.len() - Quorums::new(groups).certificate;
         match unknown_groups.nth(spare_count) {
             Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),

@@ -125,6 +125,7 @@ async fn propose_records(
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
             silent_groups,
+            tenure: context.get_tenure(),
             min_outcome_epoch: refill.get_min_outcome_epoch(context),
         };
         store.send_if_modified(|store| {

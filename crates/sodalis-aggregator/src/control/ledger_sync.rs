@@ -11,7 +11,7 @@ use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{GroupState, Record};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, PerGroup};
+use sodalis_protocol::{Epoch, GroupSet, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -135,9 +135,9 @@ async fn adopt_next_entries(context: &NodeContext, next_epoch: Epoch) -> anyhow:
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.
 pub async fn follow_other_nodes(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
-    let groups = context.get_consortium().get_groups();
     let get_versions = |state: &GroupState| {
-        let generations = PerGroup::from_fn(groups, |group| state.get_roster(group).generation);
+        let generations =
+            PerGroup::from_fn(context.list_groups(), |group| state.get_roster(group).generation);
         (generations, context.get_consortium().get_latest().version)
     };
     let mut versions = get_versions(&states.borrow());
@@ -162,7 +162,11 @@ pub async fn follow_other_nodes(context: Arc<NodeContext>) {
 
 fn register_nodes(context: &NodeContext) {
     let (state, consortium) = (context.replica.get_state(), context.get_consortium());
-    for group in consortium.get_groups() {
+    for group in GroupSet::FOUR {
+        if !context.list_groups().contains(&group) {
+            context.client.set_group_nodes(group, []);
+            continue;
+        }
         let (roster, own_address) = (state.get_roster(group), Some(context.address.as_str()));
         sodalis_ledger::register_group_nodes(
             &context.client,
@@ -186,7 +190,7 @@ fn connect_to_own_group(context: &NodeContext) {
 }
 
 pub fn list_other_nodes(context: &NodeContext) -> Vec<Peer> {
-    let groups = context.get_consortium().get_groups();
+    let groups = context.list_groups();
     let peers = groups.into_iter().flat_map(|group| context.list_live_peers(group));
     peers.filter(|peer| peer.address != context.address).collect()
 }

@@ -96,7 +96,7 @@ async fn follow_leader(context: &NodeContext, leader: Peer) -> Infallible {
 async fn compute_views(context: &NodeContext) -> Infallible {
     let suspected_groups =
         watch::Sender::new(context.liveness.get_view().own_report.suspected_groups);
-    let other_groups = context.list_other_groups().into_iter();
+    let other_groups = GroupSet::FOUR.without(context.group).into_iter();
     let probes = join_all(other_groups.map(|group| probe_group(context, group, &suspected_groups)));
     tokio::join!(biased; apply_reports(context, suspected_groups.subscribe()), probes).0
 }
@@ -117,6 +117,7 @@ async fn apply_reports(
         let position = compute_position(&timing, head.next_epoch, unix_millis, has_new_entry);
         let previous_view = liveness.get_view();
         let mut view = LivenessView::clone(&previous_view);
+        view.update_groups(&context.get_consortium(), head.next_epoch);
         view.own_report.is_in_maintenance = is_in_maintenance;
         view.own_report.suspected_groups = *suspected_groups.borrow_and_update();
         delays.borrow_and_update().range(head.next_epoch..).for_each(|&it| view.add_own_delay(it));

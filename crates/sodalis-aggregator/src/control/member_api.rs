@@ -18,6 +18,10 @@ pub async fn get_group_status(
 ) -> Result<GroupStatus, CallError> {
     context.get_current_state()?;
     context.check_freshness()?;
+    // A gateway uploads to the roster of whichever operator answers.
+    if matches!(caller.party, Party::Member(_)) {
+        context.check_tenure()?;
+    }
     // A group reports only its voters' own clocks, so that no estimate depends on another.
     let [min_millis, max_millis] = measure_group_time(&context).await?;
     let (state, consortium) = (context.get_current_state()?, context.get_consortium());

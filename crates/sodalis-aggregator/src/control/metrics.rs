@@ -84,7 +84,10 @@ impl Collector for ControlMetrics {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }
-        let (groups, view) = (context.get_consortium().get_groups(), context.liveness.get_view());
+        let (groups, view) = (
+            context.get_consortium().get_configuration(next_epoch).get_groups(),
+            context.liveness.get_view(),
+        );
         encode_gauges(
             &mut encoder,
             ["group_is_silent", "Whether two groups report that a group does not answer", "group"],
@@ -93,7 +96,7 @@ impl Collector for ControlMetrics {
         encode_gauges(
             &mut encoder,
             ["group_is_spare", "Whether a group is the spare", "group"],
-            groups.into_iter().map(|it| (it, (view.get_latest_spare() == Some(it)).into())),
+            groups.into_iter().map(|it| (it, (view.get_spare(next_epoch + 1) == Some(it)).into())),
         )?;
         let slow_resource = context.find_slow_resource();
         encode_gauges(

@@ -52,8 +52,11 @@ impl NodeContext {
             return Err(ReadinessError::ClockSkew(skew.as_secs()));
         }
         let next_epoch = self.replica.get_state().get_head().next_epoch;
-        let keyring = self.keyring.borrow();
+        let (tenure, keyring) = (self.get_tenure(), self.keyring.borrow());
         for epoch in [next_epoch, consortium.get_epoch_at(group_millis).max(next_epoch)] {
+            if !tenure.contains(epoch) {
+                continue;
+            }
             let public_keys = consortium.list_effective_keys(&Party::Group(self.group), epoch);
             if public_keys.into_iter().all(|key| keyring.find_key(key).is_none()) {
                 return Err(ReadinessError::MissingKey(epoch));

@@ -74,7 +74,7 @@ fn list_recipients(
     receipts: &BTreeMap<Peer, StatementReceipt>,
 ) -> BTreeSet<Peer> {
     let voters =
-        context.list_other_groups().into_iter().flat_map(|group| context.list_voters(group));
+        context.list_other_groups().into_iter().flat_map(|group| context.list_recipients(group));
     let add_leader = |voter: Peer| {
         let address = receipts.get(&voter).and_then(|receipt| receipt.leader_address.clone());
         let address = address.filter(|address| is_network_address(address));

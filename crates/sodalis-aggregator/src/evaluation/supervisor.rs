@@ -135,7 +135,11 @@ impl Evaluation {
             let mut has_changed = epochs.extract_if(.., is_obsolete).count() > 0;
             for (epoch, _) in active_epochs {
                 let tasks = epochs.entry(epoch).or_insert_with(|| EpochTasks::new(&self, epoch));
-                let triples = view.list_running_triples(epoch);
+                // The leader's view may be older or newer than this node's history.
+                let groups = tasks.shares.groups;
+                let triples = view
+                    .list_running_triples(epoch)
+                    .filter(|it| groups.list_triples().any(|known| known == *it));
                 has_changed |= tasks.assign_sessions(&self, &state, triples);
             }
             if has_changed {
@@ -187,7 +191,10 @@ impl Evaluation {
                         && elapsed_millis < timing.vote_deadline_ms
                 }
             };
-            if is_active && !self.context.are_shares_obsolete(state, epoch) {
+            if is_active
+                && self.context.get_tenure().contains(epoch)
+                && !self.context.are_shares_obsolete(state, epoch)
+            {
                 epochs.push((epoch, configuration_hash));
                 has_late_evaluation |= open
                     .is_some_and(|it| it.manifest.is_some() && it.vote.is_none())

@@ -54,8 +54,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
     let consortium = gateway.get_consortium();
     let configuration = consortium.get_configuration(gateway.get_current_epoch());
     let epochs = frontend.timeline.list_epochs();
-    // A guard in the literal below would still be held when `list_problems` takes the same lock.
-    let groups = gateway.group_health.lock().clone();
+    let groups = gateway.get_group_health();
     let intake = frontend.intake.get_status();
     Json(GatewayStatus {
         member: gateway.member.clone(),

@@ -6,6 +6,7 @@ mod hashing;
 mod history;
 mod pool;
 mod proposal;
+mod tenure;
 mod timing;
 mod version1;
 mod version2;
@@ -27,6 +28,7 @@ pub use pool::{
     merge_proposal, select_signed_proposal, select_valid_proposals,
 };
 pub use proposal::{Proposal, Signer};
+pub use tenure::Tenure;
 pub use timing::{ClockKind, Timing};
 
 use crate::ids::generate_random_bytes;

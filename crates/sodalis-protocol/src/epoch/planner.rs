@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::{
     EpochState, EvaluationQueue, GroupState, MissingBodies, Record, StatementStore, ViewTimers,
 };
+use crate::config::Tenure;
 use crate::ledger::{Entry, Outcome};
 use crate::{Consortium, Epoch, GroupId, GroupSet};
 
@@ -13,13 +14,14 @@ use crate::{Consortium, Epoch, GroupId, GroupSet};
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {
     pub group: GroupId,
+    /// The group signs nothing for other epochs.
+    pub tenure: Tenure,
     pub consortium: &'a Consortium,
     /// The committed state.
     pub state: &'a GroupState,
     /// The statements of all groups, this one included.
     pub store: &'a StatementStore,
-    /// The time that a majority of the group's voters' clocks has passed, or an earlier one, or 0.
-    /// Neither one fast clock nor another group can advance it.
+    /// Consortium time, which no single group can advance, or 0 while it is unknown.
     pub unix_millis: u64,
     /// How long this node has been the leader, by its monotonic clock.
     pub leadership_millis: u64,
@@ -84,7 +86,8 @@ impl Planner<'_> {
     ) -> impl Iterator<Item = Epoch> + use<> {
         let window = state.get_window(self.consortium);
         let end_epoch = window.end.min(self.consortium.get_epoch_at(self.unix_millis));
-        (window.start.0..end_epoch.0).map(Epoch)
+        (window.start.max(self.tenure.first_epoch).0..end_epoch.min(self.tenure.end_epoch).0)
+            .map(Epoch)
     }
 
     /// Returns the records that update the other groups' rosters.
@@ -92,7 +95,8 @@ impl Planner<'_> {
         let is_newer = |group: &GroupId| {
             self.store.get_roster(*group).generation > self.state.get_roster(*group).generation
         };
-        (self.consortium.get_groups().without(self.group).into_iter().filter(is_newer))
+        let groups = self.consortium.list_groups_from(self.state.get_head().next_epoch);
+        (groups.without(self.group).into_iter().filter(is_newer))
             .map(|group| Record::SetRoster { group, roster: self.store.get_roster(group).clone() })
             .collect()
     }

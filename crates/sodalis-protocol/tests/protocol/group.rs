@@ -34,6 +34,7 @@ pub fn create_default_planner<'a>(
         queue: const { &EvaluationQueue::new() },
         view_timers: const { &ViewTimers::new() },
         silent_groups: GroupSet::default(),
+        tenure: sodalis_protocol::config::Tenure::UNLIMITED,
         min_outcome_epoch: Epoch(0),
     }
 }

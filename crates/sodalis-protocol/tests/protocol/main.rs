@@ -12,4 +12,5 @@ mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;
+mod tenure;
 mod upgrade;

@@ -59,7 +59,7 @@ fn check_acknowledged_submissions(
         let Some(manifest) = entry.outcome.get_manifest() else { continue };
         let epoch = entry.epoch;
         for member in history.deliveries.keys() {
-            let verdicts = (consortium.get_groups().into_iter())
+            let verdicts = (consortium.get_configuration(epoch).get_groups().into_iter())
                 .filter_map(|it| history.verdicts.get_values(&(epoch, member.clone(), it)).first());
             let accepted_count = verdicts.clone().filter(|&&it| it == Verdict::Accepted).count();
             let refused_count = verdicts.count() - accepted_count;

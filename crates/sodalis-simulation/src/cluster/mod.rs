@@ -5,6 +5,7 @@ mod collection;
 pub mod configuration_change;
 pub mod false_claims;
 pub mod faulty_group;
+pub mod group_changes;
 pub mod group_faults;
 mod history;
 pub mod large_groups;

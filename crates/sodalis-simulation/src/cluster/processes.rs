@@ -34,9 +34,10 @@ pub async fn run_node(
     shared: Arc<SharedState>,
 ) {
     let identity = &process.machine.identity;
-    let Conditions { lacks_rotated_key, ignores_versions, .. } =
+    let Conditions { lacks_rotated_key, has_new_operator, ignores_versions, .. } =
         *process.machine.conditions.borrow();
     let keyring = watch::Sender::new(match lacks_rotated_key {
+        _ if has_new_operator => Keyring::new([TestConsortium::get_rotated_key(&identity.party)]),
         true => Keyring::new([TestConsortium::get_first_key(&identity.party)]),
         false => TestConsortium::get_keyring(&identity.party),
     });
@@ -66,6 +67,7 @@ pub async fn run_node(
     shared.running_nodes.lock().insert(identity.name.clone(), Arc::downgrade(&node));
     let found_group = async {
         if let Party::Group(group) = identity.party
+            && !has_new_operator
             && !shared.founded_groups.lock()[group]
         {
             node.found_group().await;

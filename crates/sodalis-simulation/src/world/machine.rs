@@ -66,6 +66,8 @@ pub struct Conditions {
     pub clock_offset_millis: i64,
     /// A node that starts has only its group's first signing key.
     pub lacks_rotated_key: bool,
+    /// A node that starts has only the rotated key, and does not found its group.
+    pub has_new_operator: bool,
     /// A node that starts takes no further configuration version.
     pub ignores_versions: bool,
     /// A node that starts has this name instead of its machine's.

@@ -39,7 +39,7 @@ pub fn list_current_peers(consortium: &Consortium, epoch: Epoch) -> Vec<Peer> {
         let endpoints = consortium.list_endpoints(group, epoch).into_iter();
         endpoints.map(move |address| Peer { party: Party::Group(group), address })
     };
-    consortium.get_groups().into_iter().flat_map(list_peers).collect()
+    consortium.list_groups_from(epoch).into_iter().flat_map(list_peers).collect()
 }
 
 #[derive(Clone)]

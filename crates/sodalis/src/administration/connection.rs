@@ -15,7 +15,7 @@ use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
 use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -144,6 +144,13 @@ impl Connection {
         }
         self.consortium = self.trusted_history.borrow().clone();
         Ok(())
+    }
+
+    /// Returns the groups of the current epoch, by this machine's clock.
+    pub fn get_current_groups(&self) -> GroupSet {
+        self.consortium
+            .get_configuration(self.consortium.get_epoch_at(get_unix_millis()))
+            .get_groups()
     }
 
     /// Sends the idempotent `request` to a node of `group`, and repeats it after a temporary error.

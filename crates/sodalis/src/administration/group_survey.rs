@@ -17,7 +17,7 @@ type GroupAnswer = Result<(Peer, GroupStatus), CallError>;
 
 impl GroupSurvey {
     pub async fn query_groups(connection: &Connection) -> Self {
-        let groups = connection.consortium.get_groups().into_iter();
+        let groups = connection.get_current_groups().into_iter();
         let query = async |group| (group, connection.query_group(group).await);
         Self { answers: join_all(groups.map(query)).await }
     }
@@ -50,6 +50,8 @@ impl GroupSurvey {
     pub fn find_spare(&self, consortium: &Consortium) -> Option<GroupId> {
         let turns = Vec::from_iter(self.list_statuses().map(|(_, status)| status.liveness.turn));
         let has_quorum = turns.len() >= consortium.get_latest().get_quorums().certificate;
-        Turn::adopt_turns(turns).get_spare(consortium.get_groups()).filter(|_| has_quorum)
+        Turn::adopt_turns(turns)
+            .get_spare(self.answers.iter().map(|(group, _)| *group).collect())
+            .filter(|_| has_quorum)
     }
 }

@@ -16,13 +16,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub async fn start_maintenance(connection: &Connection, group: GroupId) -> anyhow::Result<()> {
     let consortium = &*connection.consortium;
     ensure!(
-        consortium.get_groups() == GroupSet::FOUR,
+        connection.get_current_groups() == GroupSet::FOUR,
         "a consortium of three groups has no spare; maintain one node at a time"
     );
     let survey = GroupSurvey::query_groups(connection).await;
     let healthy_groups = survey.list_healthy_groups(consortium);
     let announcing_groups = survey.select_groups(|status| status.liveness.is_in_maintenance);
-    for other in consortium.get_groups().without(group) {
+    for other in connection.get_current_groups().without(group) {
         ensure!(
             healthy_groups.contains(&other),
             "group {other} is not healthy, so results need group {group}; see `sodalis status`"

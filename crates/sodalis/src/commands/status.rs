@@ -65,7 +65,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     ensure!(is_healthy, "the consortium is not healthy");
-    for group in consortium.get_groups().into_iter().filter(|it| !healthy_groups.contains(it)) {
+    for group in
+        connection.get_current_groups().into_iter().filter(|it| !healthy_groups.contains(it))
+    {
         println!("warning: group {group} is not healthy, so results stop if another group fails");
     }
     Ok(())

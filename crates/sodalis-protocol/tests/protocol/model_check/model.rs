@@ -308,6 +308,7 @@ impl ProtocolModel {
             unix_millis: self.get_close_millis() + OFFSETS_MILLIS[world.offset_index],
             leadership_millis: LEADERSHIP_MILLIS,
             view_timers: &ViewTimers::from_iter(has_timer_expired.then_some(((instance, view), 0))),
+            tenure: sodalis_protocol::config::Tenure::UNLIMITED,
             min_outcome_epoch: if has_outcome { FIRST } else { Epoch(u64::MAX) },
             ..create_default_planner(group.id, &self.consortium, &group.state, &store)
         }
