@@ -2,7 +2,7 @@
 
 use sodalis_base::trust::{TrustSet, TrustSource};
 
-use crate::{Configuration, Consortium, GroupId, GroupSet, Party};
+use crate::{Configuration, Consortium, Epoch, GroupId, GroupSet, Party};
 
 /// How long a superseded configuration stays trusted, so that its last epochs can finish.
 const GRACE_MILLIS: u64 = 60_000;
@@ -11,6 +11,16 @@ const GRACE_MILLIS: u64 = 60_000;
 const REVOCATION_LEAD_MILLIS: u64 = 5_000;
 
 impl Consortium {
+    /// Returns whether both an operator of `group` and its successor are trusted after the close of `epoch`.
+    pub fn has_two_operators(&self, group: GroupId, epoch: Epoch) -> bool {
+        let unix_millis = self.get_close_millis(epoch).saturating_sub(REVOCATION_LEAD_MILLIS);
+        let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
+        let trusted = self
+            .list_versions_from(oldest_epoch)
+            .filter(|it| !self.is_operator_revoked(group, it, unix_millis));
+        trusted.skip(1).any(|it| it.replaced_group == Some(group))
+    }
+
     /// Returns whether the operator that `group` has in `configuration` is replaced and no longer needed.
     ///
     /// Among four groups, the others can finish its last epoch, so it is revoked before the first upload to

@@ -172,17 +172,6 @@ impl Consortium {
             })
     }
 
-    /// Checks that `proposal` can follow this history and `abandoned`.
-    pub fn check_proposal(
-        &self,
-        abandoned: &[Configuration],
-        proposal: &Configuration,
-    ) -> Result<(), ConfigurationError> {
-        let mut extended = self.clone();
-        (abandoned.iter().chain([proposal]).cloned())
-            .try_for_each(|it| extended.push_version(SignedConfiguration::create_abandoned(it)))
-    }
-
     /// Validates `version` as the successor of the latest version, and appends it.
     pub fn append_version(
         &mut self,

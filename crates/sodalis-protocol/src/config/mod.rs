@@ -184,21 +184,6 @@ impl Configuration {
         }
     }
 
-    /// Returns whether `party` has a signing key, an authority or an address in its networks that
-    /// it lacks in `previous`.
-    pub fn has_new_keys(&self, party: &Party, previous: &Self) -> bool {
-        let known_authorities = previous.get_authorities(party);
-        self.find_signing_key(party)
-            .is_some_and(|key| Some(key) != previous.find_signing_key(party))
-            || self.get_authorities(party).iter().any(|pem| !known_authorities.contains(pem))
-            || matches!(*party, Party::Group(id) if self.has_new_addresses(id, previous))
-    }
-
-    fn has_new_addresses(&self, group: GroupId, previous: &Self) -> bool {
-        let known = IpNet::aggregate(&previous.groups[group].networks);
-        (self.groups[group].networks.iter()).any(|new| !known.iter().any(|old| old.contains(new)))
-    }
-
     /// Returns the key with which `group` signs this version: its key in `base`, unless this
     /// version is the first or replaces the group.
     pub fn get_approving_key(&self, group: GroupId, base: Option<&Self>) -> PublicKey {

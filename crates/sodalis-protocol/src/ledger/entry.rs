@@ -9,6 +9,7 @@ use super::outcome::EncodedOutcome;
 use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
 use crate::config::Proposal;
 use crate::quorum::Quorums;
+use crate::recovery::CheckpointProof;
 use crate::{
     Consortium, Digest, Epoch, GroupId, Party, Signature, SignatureError, Signed, Statement,
 };
@@ -29,6 +30,8 @@ pub struct Entry {
     /// The votes that justify a failed entry; otherwise empty. They are outside `hash`, so two
     /// copies of one failed entry may give different reasons.
     pub votes: Vec<Signed<Vote>>,
+    /// If present, `signatures` are those of operators on a checkpoint.
+    pub checkpoint: Option<CheckpointProof>,
 }
 
 /// The stored form of an [`Entry`], which has the fields of release 0.1.0.
@@ -46,24 +49,35 @@ struct EncodedEntry<O> {
 impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
     fn from(encoded: EncodedEntry<EncodedOutcome<'_>>) -> Self {
         let EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes } = encoded;
-        let proposal = match &outcome {
-            EncodedOutcome::Extended { proposal, .. } => proposal.clone(),
-            _ => None,
+        let (proposal, checkpoint) = match &outcome {
+            EncodedOutcome::Extended { proposal, checkpoint, .. } => {
+                (proposal.clone(), checkpoint.clone())
+            }
+            _ => (None, None),
         };
-        Self { epoch, previous_hash, outcome: outcome.into(), proposal, hash, signatures, votes }
+        Self {
+            epoch,
+            previous_hash,
+            outcome: outcome.into(),
+            proposal,
+            hash,
+            signatures,
+            votes,
+            checkpoint,
+        }
     }
 }
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes } =
+        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint } =
             self.clone();
-        if proposal.is_none() {
+        if proposal.is_none() && checkpoint.is_none() {
             return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }
                 .serialize(output);
         }
         let result = outcome.get_manifest().map(|it| (it.clone(), outcome.get_body_hash()));
-        let outcome = EncodedOutcome::Extended { result, proposal };
+        let outcome = EncodedOutcome::Extended { result, proposal, checkpoint };
         EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }.serialize(output)
     }
 }
@@ -109,7 +123,7 @@ impl UnsignedEntry {
         votes: Vec<Signed<Vote>>,
     ) -> Entry {
         let Self { epoch, previous_hash, outcome, proposal, hash } = self;
-        Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes }
+        Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint: None }
     }
 }
 
@@ -171,6 +185,10 @@ impl Entry {
         {
             return Err(EntryError::Configuration { epoch, received: manifest.configuration_hash });
         }
+        if let Some(proof) = &self.checkpoint {
+            proof.verify_entry(self, consortium.get_configuration(epoch))?;
+            return self.verify_proposal(consortium);
+        }
         let quorums = consortium.get_configuration(epoch).get_quorums();
         let (expected, received) = (unsigned.get_signature_count(quorums), self.signatures.len());
         if received != expected {
@@ -188,18 +206,27 @@ impl Entry {
             return Err(EntryError::Votes { epoch, status });
         }
         self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?;
-        self.verify_proposal(consortium).map_err(|cause| EntryError::Version { epoch, cause })
+        self.verify_proposal(consortium)
     }
 
-    fn verify_proposal(&self, consortium: &Consortium) -> Result<(), String> {
+    fn verify_proposal(&self, consortium: &Consortium) -> Result<(), EntryError> {
         let Some(proposal) = &self.proposal else { return Ok(()) };
-        let parent =
-            consortium.find_base(&proposal.configuration).ok_or("its parent is unknown")?;
-        proposal.verify(parent).map_err(|error| error.to_string())
+        let create_error = |cause| EntryError::Version { epoch: self.epoch, cause };
+        let parent = (consortium.find_base(&proposal.configuration))
+            .ok_or_else(|| create_error("its parent is unknown".to_owned()))?;
+        let verify = if self.checkpoint.is_some() {
+            Proposal::verify_for_checkpoint
+        } else {
+            Proposal::verify
+        };
+        verify(proposal, parent).map_err(|error| create_error(error.to_string()))
     }
 
     /// Returns why the epoch failed, if it did.
     pub fn get_failure_reason(&self) -> Option<AbortReason> {
+        if self.checkpoint.is_some() && self.outcome == Outcome::Failed {
+            return Some(AbortReason::Checkpoint);
+        }
         self.votes.first().map(|vote| match vote.decision {
             Decision::Abort(reason) => reason,
             Decision::Commit(_) => AbortReason::Disagreement,

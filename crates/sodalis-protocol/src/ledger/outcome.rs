@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::config::Proposal;
+use crate::recovery::CheckpointProof;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, Name, count_partial_members};
 
 /// Submission ids by member. A member's position in this order is its contributor index.
@@ -126,6 +127,7 @@ pub(super) enum EncodedOutcome<'a> {
     Extended {
         result: Option<(Arc<Manifest>, Option<Digest>)>,
         proposal: Option<Arc<Proposal>>,
+        checkpoint: Option<CheckpointProof>,
     },
 }
 

@@ -70,5 +70,10 @@ fn replaced_operator_of_four_groups_is_revoked_before_the_first_upload_to_its_su
         };
         assert_eq!(list_authorities(end_millis - 1), ["old", "new"]);
         assert_eq!(list_authorities(end_millis), ["new"]);
+        let epoch = history.get_epoch_at(end_millis);
+        assert!(
+            history.has_two_operators(B, Epoch(epoch.0 - 1))
+                && !history.has_two_operators(B, epoch)
+        );
     }
 }

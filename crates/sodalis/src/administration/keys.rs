@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{IfExists, parse_private_file, read_toml_file, write_private_file};
+use sodalis_ledger::{FOUNDING_MARKER_FILE, read_founding_deadline};
 use sodalis_net::certificates::{create_authority, issue_certificates};
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Name, Party, PublicKey, SigningKey};
@@ -103,7 +104,10 @@ impl KeyDirectory {
     /// Returns the private key of `public_key`. It is a signing key for a group that has no
     /// `operator_key` yet.
     pub fn find_operator_key(&self, public_key: PublicKey) -> anyhow::Result<SigningKey> {
-        for (_, path) in [self.list_keys("operator")?, self.list_keys("signing")?].concat() {
+        // A test cluster's key has no number.
+        let unnumbered = Some(self.0.join("signing.key")).filter(|path| path.exists());
+        let numbered = [self.list_keys("operator")?, self.list_keys("signing")?].concat();
+        for path in numbered.into_iter().map(|(_, path)| path).chain(unnumbered) {
             let key: SigningKey = parse_private_file(&path, str::parse)?;
             if key.get_public_key() == public_key {
                 return Ok(key);
@@ -138,7 +142,15 @@ impl KeyDirectory {
         Ok(())
     }
 
+    pub fn write_founding_marker(&self, deadline_millis: u64) -> anyhow::Result<()> {
+        let path = self.0.join(FOUNDING_MARKER_FILE);
+        write_private_file(&path, &deadline_millis.to_string(), IfExists::Replace)
+    }
+
     pub fn copy_signing_keys(&self, output_directory: &Path) -> anyhow::Result<()> {
+        if let Some(deadline_millis) = read_founding_deadline(&self.0) {
+            Self(output_directory.to_owned()).write_founding_marker(deadline_millis)?;
+        }
         self.list_keys("signing")?.into_iter().try_for_each(|(number, path)| {
             let destination = output_directory.join(format!("signing-{number}.key"));
             write_private_file(&destination, &read_secret(&path)?, IfExists::Replace)
