@@ -34,7 +34,39 @@ took 0.4 to 2.9 s. In the two slowest, gateways had missed their first upload sl
 before they uploaded to the spare.
 
 A run with the default sketch and epochs of 10 s had 10 such faults, and shared its four cores with a test suite. Of its 19 epochs, 18 were published
-exactly. One was withheld, because five gateways had not built their sketches within either upload slot. That run has not been repeated on idle cores.
+exactly. One was withheld, because five gateways had not built their sketches within either upload slot. The cause was [the checker's traffic](bug-checker-traffic-is-a-flood.md).
+
+## 208 faults on a release build
+
+Commit `e90dd21f` ran with four groups of three nodes, the default sketch and detection settings, and 100,000 records a second for each of 8 members.
+All 20 processes shared four cores with a compiler at idle priority. The epochs lasted 5 s, which halves the run to 38 minutes and doubles its load.
+
+```sh
+sodalis-checker run --groups 4 --namespaces --equal-groups --seed 2 --rounds group,group,group,group-and-leader --cycles 52 \
+    --max-downtime-ms 3000 --max-offset-ms 2500 --dir /tmp/check -- --members 8 --epoch-seconds 5
+```
+
+Each group had 49 to 57 faults, and each of the seven kinds at least once. Of the faults, 184 began in the 2.5 s after a close, and 24 in the rest of the epoch.
+In 52, another group's leader was killed too.
+
+| Figure | Value |
+| --- | --- |
+| Published epochs | 449 of 449 |
+| Healthy members included, and not partial | 3,592 of 3,592 |
+| Wrong or missing prefixes | None of 1,467,674 required and 4,706,649 forbidden ones |
+| Close to result: p50, p99, maximum | 0.9 s, 3.4 s, 7.0 s |
+| Repair to health of a restarted group: p50, maximum | 2.8 s, 9.6 s |
+
+The two slowest results had one cause. A primary was killed shortly before the close, and restarted within 0.2 s. It was silent only briefly, so the triple
+without it stopped again before the manifest, although the restarted group did not evaluate. The epoch then waited for the reports of a delay. A takeover now continues when its
+group returns. Results of about 2 s followed a missed first upload slot, because eight gateways build their sketches on the same four cores.
+
+## The checker's planted bugs
+
+All seven were caught on a debug build of `e90dd21f`, and all seven control runs passed. Two now violate another promise. With `unsynced-log` and
+`empty-disk-vote`, every group forgets a decided manifest. Release 0.3.0 then sealed the epoch again without the acknowledged submissions, which violated
+`Durability`. The fence now prevents that, and the epoch fails, which P1 allows. The checker reports that failure as a violation of `Tolerance`, because it
+excuses a `timeout` after three receipts only if disks were lost. The script requires exactly that report.
 
 ## What the first runs found
 

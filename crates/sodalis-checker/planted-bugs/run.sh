@@ -6,15 +6,16 @@
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 
-# The promise that each bug must violate, and the rounds of faults that expose it.
+# The promise that each bug must violate, the rounds of faults that expose it, and optionally the
+# start of the violation's description.
 declare -A CASES=(
     [unsynced-shares]="Durability power-loss"
-    [unsynced-log]="Durability power-loss"
+    [unsynced-log]='Tolerance power-loss failed: "timeout"'
     [late-receipt]="Durability stragglers"
     [double-count]="Threshold leaders"
     [stale-vote]="Threshold late-slot,late-slot"
     [skipped-epoch]="Order leaders,leaders"
-    [empty-disk-vote]="Durability lost-copy"
+    [empty-disk-vote]='Tolerance lost-copy failed: "timeout"'
 )
 PATCH_DIRECTORY=$PWD/crates/sodalis-checker/planted-bugs
 OUTPUT_DIRECTORY=$PWD/target/planted-bugs
@@ -56,15 +57,15 @@ run_checker() {
 
 # Usage: check_bug BUG
 check_bug() {
-    local promise rounds violation
-    read -r promise rounds <<<"${CASES[$1]}"
+    local promise rounds description violation
+    read -r promise rounds description <<<"${CASES[$1]}"
     if ! run_checker unpatched "$1-control" "$rounds"; then
         echo "FAILED $1: the unpatched binary did not pass; see $RUN_DIRECTORY/$1-control.txt"
         grep -E "^(VIOLATION|MISSED WINDOW|Error)" "$RUN_DIRECTORY/$1-control.txt"
         return 1
     fi
     if run_checker "$1" "$1" "$rounds" ||
-        ! violation=$(grep --max-count 1 "^VIOLATION $promise," "$RUN_DIRECTORY/$1.txt"); then
+        ! violation=$(grep --max-count 1 "^VIOLATION $promise,[^:]*: $description" "$RUN_DIRECTORY/$1.txt"); then
         echo "FAILED $1: expected a violation of $promise; see $RUN_DIRECTORY/$1.txt"
         grep -E "^(VIOLATION|MISSED WINDOW|Error)" "$RUN_DIRECTORY/$1.txt"
         return 1
