@@ -8,7 +8,8 @@
   stayed below the threshold of 10. They now add up, and the vote is held for 60 s, so votes of different epochs coincided.
 - **Cause of `truncated`:** All 100,000 ordinary records a second were clients' ACKs to the flooded address. The detector keeps those for the flood window, which makes
   6M records, and its documented capacity is between 1.4M and 5.6M. The gateways logged `memory_limit_mib was reached` from the third epoch on. A gateway that drops a
-  possible suspect votes for `incomplete_reports`, and three such votes set `truncated`. The capacity is secret and varies, so that happens only in some epochs.
+  possible suspect votes for `incomplete_reports`, and three such votes set `truncated`. The capacity is secret and varies, so that is rare. A repetition
+  had one or two such votes in 10 of 16 epochs, but never three. The logs of the original two results were not kept.
 - **Cause of the withheld epochs:** The same records are judged again at every close. With eight gateways on four cores, 28 of 128 submissions missed both upload slots.
 - **Fix:** Probes of unused space are unsampled. At most 2,000 ordinary records a second come from clients, and the rest are servers' data. The model and all checks are unchanged.
 - **Rejected:** Modelling held votes in the checker. Whether a scanner stands out depends on secret noise, so most sources would have become uncertain.
