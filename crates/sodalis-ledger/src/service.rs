@@ -94,8 +94,8 @@ pub(crate) struct Inventory {
     pub first_body_epoch: Option<Epoch>,
     /// The server's first epoch after its last entry.
     pub next_epoch: Epoch,
-    /// See [`Ledger::may_lack_group_key`]. An operator may install a version on one node only.
-    pub may_lack_group_key: bool,
+    /// No entry before `next_epoch` records a later configuration version.
+    pub version: u32,
 }
 
 impl Rpc for GetInventory {
@@ -169,6 +169,9 @@ async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> R
     let duration = Duration::from_millis(request.wait_millis).min(MAX_ENTRY_POLL_DURATION);
     // A node normally has the body from its own group.
     let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();
+    if let (Party::Member(member), true) = (caller.party, is_gateway_poll) {
+        ledger.restore.gateway_epochs.lock().insert(member, request.first_epoch);
+    }
     let mut remaining_bytes = if is_gateway_poll { compute_attachment_limit(&ledger) } else { 0 };
     let entries = match timeout(duration, ledger.wait_for_epoch(request.first_epoch)).await {
         Ok(()) => ledger.read_entries(request.first_epoch, MAX_ENTRY_COUNT).await,
@@ -201,8 +204,8 @@ async fn serve_inventory(
     let first_entry_epoch =
         entries.map_err(CallError::from_unavailability)?.first().map(|entry| entry.epoch);
     let first_body_epoch = ledger.storage.bodies.index.borrow().find_available(first_epoch);
-    let may_lack_group_key = ledger.may_lack_group_key();
-    Ok(Inventory { first_entry_epoch, first_body_epoch, next_epoch, may_lack_group_key })
+    let version = ledger.storage.consortium.borrow().get_latest().version;
+    Ok(Inventory { first_entry_epoch, first_body_epoch, next_epoch, version })
 }
 
 async fn serve_body(ledger: Ledger, GetBody(id): GetBody) -> Reply<()> {

@@ -43,9 +43,7 @@ impl NodeContext {
     /// Succeeds if the node is ready, live and not demoted, its ledger is current, and it knows live
     /// nodes of two other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
-        if let Some(contradiction) =
-            self.ledger.get_contradiction().or(self.ledger.get_configuration_fork())
-        {
+        if let Some(contradiction) = self.ledger.get_contradiction() {
             return Err(CallError::Unavailable(contradiction));
         }
         let state = self.get_current_state()?;
@@ -66,6 +64,11 @@ impl NodeContext {
             )));
         }
         let next_epoch = state.get_head().next_epoch;
+        if state.is_suspended() {
+            return Err(CallError::Unavailable(format!(
+                "`sodalis recovery` has suspended the group, which waits for a checkpoint from epoch {next_epoch} on"
+            )));
+        }
         if !state.get_recovery().is_logged(next_epoch) {
             return Err(CallError::Unavailable(format!(
                 "the group has started without a log, and waits for the other groups to finalize epoch \

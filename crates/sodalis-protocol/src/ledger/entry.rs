@@ -1,32 +1,130 @@
 //! Ledger entries and their validity.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
+use super::outcome::EncodedOutcome;
 use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
+use crate::config::Proposal;
+use crate::quorum::Quorums;
+use crate::recovery::CheckpointProof;
 use crate::{
     Consortium, Digest, Epoch, GroupId, Party, Signature, SignatureError, Signed, Statement,
 };
 
-/// The final word on one epoch. The findings of a published epoch are a separate body.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// An epoch's signed outcome. The findings of a published epoch are a separate body.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(from = "EncodedEntry<EncodedOutcome<'_>>")]
 pub struct Entry {
     pub epoch: Epoch,
     pub previous_hash: Digest,
     pub outcome: Outcome,
-    /// See [`compute_entry_hash`].
+    /// The configuration version that the entry records; see [`Consortium::apply_entry`].
+    pub proposal: Option<Arc<Proposal>>,
+    /// See [`UnsignedEntry::new`].
     pub hash: Digest,
     /// Signatures of [`EntryApproval`] statements.
     pub signatures: BTreeMap<GroupId, Signature>,
     /// The votes that justify a failed entry; otherwise empty. They are outside `hash`, so two
     /// copies of one failed entry may give different reasons.
     pub votes: Vec<Signed<Vote>>,
+    /// If present, `signatures` are those of operators on a checkpoint.
+    pub checkpoint: Option<CheckpointProof>,
 }
 
-/// Hashes an entry. The chain starts at the consortium's fingerprint, which binds every entry.
-pub fn compute_entry_hash(epoch: Epoch, previous_hash: Digest, outcome: &Outcome) -> Digest {
-    Digest::hash_value("sodalis entry v1", &(epoch, previous_hash, outcome.compute_hash()))
+/// The stored form of an [`Entry`], which has the fields of release 0.1.0.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EncodedEntry<O> {
+    epoch: Epoch,
+    previous_hash: Digest,
+    outcome: O,
+    hash: Digest,
+    signatures: BTreeMap<GroupId, Signature>,
+    votes: Vec<Signed<Vote>>,
+}
+
+impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
+    fn from(encoded: EncodedEntry<EncodedOutcome<'_>>) -> Self {
+        let EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes } = encoded;
+        let (proposal, checkpoint) = match &outcome {
+            EncodedOutcome::Extended { proposal, checkpoint, .. } => {
+                (proposal.clone(), checkpoint.clone())
+            }
+            _ => (None, None),
+        };
+        Self {
+            epoch,
+            previous_hash,
+            outcome: outcome.into(),
+            proposal,
+            hash,
+            signatures,
+            votes,
+            checkpoint,
+        }
+    }
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint } =
+            self.clone();
+        if proposal.is_none() && checkpoint.is_none() {
+            return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }
+                .serialize(output);
+        }
+        let result = outcome.get_manifest().map(|it| (it.clone(), outcome.get_body_hash()));
+        let outcome = EncodedOutcome::Extended { result, proposal, checkpoint };
+        EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }.serialize(output)
+    }
+}
+
+/// The part of an [`Entry`] that its signatures cover.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnsignedEntry {
+    pub epoch: Epoch,
+    pub previous_hash: Digest,
+    pub outcome: Outcome,
+    pub proposal: Option<Arc<Proposal>>,
+    pub hash: Digest,
+}
+
+impl UnsignedEntry {
+    /// Hashes an entry. The chain starts at the consortium's fingerprint, which binds every entry.
+    pub fn new(
+        epoch: Epoch,
+        previous_hash: Digest,
+        outcome: Outcome,
+        proposal: Option<Arc<Proposal>>,
+    ) -> Self {
+        let fields = (epoch, previous_hash, outcome.compute_hash());
+        let hash = match &proposal {
+            Some(it) => Digest::hash_value("sodalis entry v2", &(fields, it.compute_fingerprint())),
+            None => Digest::hash_value("sodalis entry v1", &fields),
+        };
+        Self { epoch, previous_hash, outcome, proposal, hash }
+    }
+
+    /// Returns how many groups sign this entry. Any two such sets for different entries share two
+    /// groups, so one lying group cannot make both valid.
+    pub fn get_signature_count(&self, quorums: Quorums) -> usize {
+        match (&self.outcome, &self.proposal) {
+            (Outcome::Failed, None) => quorums.failure,
+            _ => quorums.certificate,
+        }
+    }
+
+    pub fn into_entry(
+        self,
+        signatures: BTreeMap<GroupId, Signature>,
+        votes: Vec<Signed<Vote>>,
+    ) -> Entry {
+        let Self { epoch, previous_hash, outcome, proposal, hash } = self;
+        Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint: None }
+    }
 }
 
 /// A group's signature on an entry. A group signs at most one per epoch.
@@ -65,13 +163,21 @@ pub enum EntryError {
     Votes { epoch: Epoch, status: Status },
     #[error("epoch {epoch} used configuration {received}, which is not the one known for it")]
     Configuration { epoch: Epoch, received: Digest },
+    #[error("epoch {epoch} records an invalid version: {cause}")]
+    Version { epoch: Epoch, cause: String },
 }
 
 impl Entry {
     /// Checks everything except the entry's position in the chain.
     pub fn verify_signatures(&self, consortium: &Consortium) -> Result<(), EntryError> {
         let (epoch, status) = (self.epoch, self.outcome.get_status());
-        if self.hash != compute_entry_hash(epoch, self.previous_hash, &self.outcome) {
+        let unsigned = UnsignedEntry::new(
+            epoch,
+            self.previous_hash,
+            self.outcome.clone(),
+            self.proposal.clone(),
+        );
+        if self.hash != unsigned.hash {
             return Err(EntryError::Hash { epoch });
         }
         if let Some(manifest) = self.outcome.get_manifest()
@@ -79,9 +185,12 @@ impl Entry {
         {
             return Err(EntryError::Configuration { epoch, received: manifest.configuration_hash });
         }
+        if let Some(proof) = &self.checkpoint {
+            proof.verify_entry(self, consortium.get_configuration(epoch))?;
+            return self.verify_proposal(consortium);
+        }
         let quorums = consortium.get_configuration(epoch).get_quorums();
-        let (expected, received) =
-            (self.outcome.get_signature_count(quorums), self.signatures.len());
+        let (expected, received) = (unsigned.get_signature_count(quorums), self.signatures.len());
         if received != expected {
             return Err(EntryError::SignatureCount { epoch, status, expected, received });
         }
@@ -96,11 +205,28 @@ impl Entry {
         if !is_justified || self.votes.iter().any(|vote| vote.epoch != epoch) {
             return Err(EntryError::Votes { epoch, status });
         }
-        Ok(self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?)
+        self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?;
+        self.verify_proposal(consortium)
+    }
+
+    fn verify_proposal(&self, consortium: &Consortium) -> Result<(), EntryError> {
+        let Some(proposal) = &self.proposal else { return Ok(()) };
+        let create_error = |cause| EntryError::Version { epoch: self.epoch, cause };
+        let parent = (consortium.find_base(&proposal.configuration))
+            .ok_or_else(|| create_error("its parent is unknown".to_owned()))?;
+        let verify = if self.checkpoint.is_some() {
+            Proposal::verify_for_checkpoint
+        } else {
+            Proposal::verify
+        };
+        verify(proposal, parent).map_err(|error| create_error(error.to_string()))
     }
 
     /// Returns why the epoch failed, if it did.
     pub fn get_failure_reason(&self) -> Option<AbortReason> {
+        if self.checkpoint.is_some() && self.outcome == Outcome::Failed {
+            return Some(AbortReason::Checkpoint);
+        }
         self.votes.first().map(|vote| match vote.decision {
             Decision::Abort(reason) => reason,
             Decision::Commit(_) => AbortReason::Disagreement,

@@ -7,8 +7,8 @@ use ipnet::IpNet;
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Consortium, GroupId, Name, Party};
 
+use crate::administration::differences::flatten_public_file;
 use crate::administration::keys::KeyDirectory;
-use crate::administration::proposal::flatten_public_file;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,7 +47,7 @@ enum Action {
         #[arg(long)]
         collector: bool,
     },
-    /// Print this party's values as `consortium compare` shows them to those who confirm them
+    /// Print this party's values as `consortium review` shows them to those who confirm them
     #[command(visible_alias = "show", alias = "fingerprints")]
     Fingerprint {
         /// The installed history, whose newest fingerprint is printed too if it exists
