@@ -307,9 +307,14 @@ impl Machine {
 }
 
 /// `ip netns exec` would copy all mounts, and so keep a disk in use after its `umount`.
+pub fn create_namespace_command(name: &str) -> Command {
+    let mut command = Command::new("nsenter");
+    command.arg(format!("--net={}", get_namespace_path(name).display()));
+    command
+}
+
 pub fn run_in_namespace(name: &str, command_line: &str) -> Result<()> {
-    let option = format!("--net={}", get_namespace_path(name).display());
-    run_command(Command::new("nsenter").arg(option).args(command_line.split(' ')))
+    run_command(create_namespace_command(name).args(command_line.split(' ')))
 }
 
 /// Fails with the command's error output unless it exits with status 0.

@@ -98,7 +98,7 @@ pub struct RunOptions {
 pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
     ensure!(
         options.namespaces || !options.rounds.iter().any(|round| round.needs_namespaces()),
-        "the rounds node-machines, all-machines, site, blackout, link-delays, distant-clocks, clocks-ahead and new-version need --namespaces"
+        "the rounds node-machines, all-machines, site, blackout, link-delays, distant-clocks, clocks-ahead, new-version and group-and-version need --namespaces"
     );
     ensure!(
         options.fault_library.is_some()
@@ -181,12 +181,12 @@ fn verify_ledgers(binary: &Path, cluster: &Cluster, directory: &Path) -> Result<
     for gateway in cluster.list_gateways() {
         let mut ledger = HttpClient::new(gateway).open_stream("/v1/epochs?after=0", 0)?;
         std::io::copy(&mut ledger, &mut File::create(&ledger_path)?)?;
+        // A gateway stores the history once its ledger has recorded a version.
+        let consortium_path = Some(gateway.data_dir.join("consortium.toml"))
+            .filter(|path| path.exists())
+            .unwrap_or_else(|| directory.join("consortium.toml"));
         let mut command = Command::new(binary);
-        command
-            .arg("verify")
-            .arg(&ledger_path)
-            .arg("--consortium")
-            .arg(directory.join("consortium.toml"));
+        command.arg("verify").arg(&ledger_path).arg("--consortium").arg(consortium_path);
         let output = command.output()?;
         ensure!(output.status.success(), "the ledger of {} is invalid: {output:?}", gateway.name);
     }

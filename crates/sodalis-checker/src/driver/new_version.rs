@@ -1,16 +1,18 @@
-//! The round in which a configuration version is recorded and starts while disks are full.
+//! The rounds in which the ledger records a configuration version under faults.
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use toml::Table;
 
-use super::machine::run_command;
-use super::rounds::{Driver, create_faults};
+use super::machine::{create_namespace_command, run_command};
+use super::process::wait_until;
+use super::rounds::{Driver, Round, create_faults};
+use crate::cluster::QUORUM;
 use crate::history::{Event, FaultKind};
 
 /// The time for the operators' commands and the version's record, besides two epochs.
@@ -61,8 +63,8 @@ impl Operators {
     }
 
     fn run_on_node(&self, node: &str, arguments: &str) -> Result<()> {
-        let mut command = Command::new("ip");
-        command.args(["netns", "exec", node]).arg(fs::canonicalize(&self.binary)?);
+        let mut command = create_namespace_command(node);
+        command.arg(fs::canonicalize(&self.binary)?);
         command.args(["consortium", "--config", &format!("aggregators/{node}/config.toml")]);
         run_command(command.args(arguments.split(' ')).current_dir(&self.cluster_directory))
     }
@@ -75,6 +77,35 @@ fn write_public_file(key_directory: &Path, group: &str, public_keys: &toml::Valu
 }
 
 impl Driver {
+    /// Three other operators submit a proposal during a group's fault. The version starts during a
+    /// later round.
+    pub(super) fn run_group_and_version(
+        &mut self,
+        groups: &[Vec<usize>],
+        close_ms: u64,
+    ) -> Result<()> {
+        ensure!(groups.len() > QUORUM, "the round group-and-version needs --groups 4");
+        let interval_ms = self.choose_interval(Round::Group, close_ms);
+        let submission_ms = self.random.random_range(interval_ms.start..=interval_ms.end);
+        let mut signers = self.group_names.clone();
+        let faulty_node = format!("{}1", signers.remove(self.next_group_index % groups.len()));
+        let node = format!("{}1", signers[self.random.random_range(0..signers.len())]);
+        let faults = self.plan_group_fault(groups, interval_ms);
+        let previous_first_epoch = self.operators.export_history(&node)?;
+        let (operators, recorder) = (self.operators.clone(), self.recorder.clone());
+        let publisher = thread::spawn(move || {
+            recorder.sleep_until(submission_ms);
+            operators.submit_proposal(&signers, &node)
+        });
+        self.inject_faults(&faults).and(publisher.join().expect("the publisher panicked"))?;
+        let is_recorded = wait_until(|| {
+            let first_epoch = self.operators.export_history(&faulty_node);
+            first_epoch.is_ok_and(|epoch| epoch > previous_first_epoch)
+        });
+        ensure!(is_recorded, "node {faulty_node} lacks the version of a signed proposal");
+        Ok(())
+    }
+
     pub(super) fn run_new_version(&mut self, groups: &[Vec<usize>]) -> Result<()> {
         let gateways = self.list_indices(None);
         let mut indices = self.choose_nodes(groups);

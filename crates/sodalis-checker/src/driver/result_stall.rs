@@ -14,7 +14,7 @@ pub(super) const BODY_DIRECTORY: &str = "ledger/bodies-v1";
 
 /// No node can store a result until this is dropped.
 pub(super) struct ResultStall {
-    _sync_stall: Option<SyncStall>,
+    sync_stall: Option<SyncStall>,
     /// Emulated machines do not preload the sync recorder, so their directories are made immutable.
     immutable_directories: Vec<PathBuf>,
 }
@@ -23,13 +23,18 @@ impl ResultStall {
     pub fn block_result(processes: &[ManagedProcess], epoch: u64) -> Result<Self> {
         if let Some(recorder) = &processes[0].sync_recorder {
             let stall = SyncStall::block_syncs(recorder, &format!("{BODY_DIRECTORY}/{epoch}-"))?;
-            return Ok(Self { _sync_stall: Some(stall), immutable_directories: Vec::new() });
+            return Ok(Self { sync_stall: Some(stall), immutable_directories: Vec::new() });
         }
         let nodes = processes.iter().filter(|managed| managed.process.group.is_some());
         let directories =
             Vec::from_iter(nodes.map(|node| node.process.data_dir.join(BODY_DIRECTORY)));
         run_command(Command::new("chattr").arg("+i").args(&directories))?;
-        Ok(Self { _sync_stall: None, immutable_directories: directories })
+        Ok(Self { sync_stall: None, immutable_directories: directories })
+    }
+
+    /// Returns whether no node has tried to store the result yet. Emulated machines do not show that.
+    pub fn awaits_result(&self) -> bool {
+        self.sync_stall.as_ref().is_some_and(|stall| !stall.has_blocked_process())
     }
 }
 

@@ -54,6 +54,8 @@ pub enum Round {
     Group,
     /// The same, and kills the leader of another group meanwhile
     GroupAndLeader,
+    /// The same as `group`, and the other three operators submit a configuration version meanwhile
+    GroupAndVersion,
     /// Has one gateway upload after the seal, and stalls the sync of the result until it has an answer
     Stragglers,
     /// Cuts the power of all nodes, between the receipts and the result
@@ -91,7 +93,7 @@ impl Round {
     pub fn needs_namespaces(self) -> bool {
         use Round::{AllMachines, Blackout, LinkDelays, NewVersion, NodeMachines, Site};
         matches!(self, NodeMachines | AllMachines | Site | Blackout | LinkDelays | NewVersion)
-            || matches!(self, Self::DistantClocks | Self::ClocksAhead)
+            || matches!(self, Self::DistantClocks | Self::ClocksAhead | Self::GroupAndVersion)
     }
 }
 
@@ -167,6 +169,7 @@ impl Driver {
                 self.plan_group_fault(&groups, interval_ms)
             }
             Round::GroupAndLeader => self.plan_group_and_leader(&groups, close_ms)?,
+            Round::GroupAndVersion => return self.run_group_and_version(&groups, close_ms),
             Round::NodeMachines => {
                 let interval_ms = self.choose_interval(round, close_ms);
                 self.plan_node_machines(&groups, interval_ms)

@@ -164,6 +164,10 @@ impl Driver {
             self.have_state(&gateways, epoch, &["secured", "acknowledged"])
         });
         self.require_condition(epoch, is_acknowledged, "a submission was not acknowledged")?;
+        // Among three groups, receipts can precede the manifest, without which a restart fails the epoch.
+        let has_result =
+            wait_until_deadline(&self.recorder, deadline_ms, || !stall.awaits_result());
+        self.require_condition(epoch, has_result, "no node began to sync the result")?;
         self.require_condition(epoch, self.is_epoch_open(epoch), "the epoch became final early")?;
         Ok(stall)
     }
