@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::Quorums;
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, GroupId, GroupSet, Triple};
+use crate::{Consortium, Epoch, GroupId, GroupSet, Triple};
 
 /// The most epochs in [`GroupReport::delays`].
 pub const MAX_DELAY_COUNT: usize = 32;
@@ -88,7 +88,10 @@ fn list_delays(reports: &GroupReports) -> impl Iterator<Item = (Epoch, Turn)> {
 /// What a group concludes from the reports of all groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LivenessView {
+    /// The groups of any epoch that is not final.
     groups: GroupSet,
+    /// The groups of each version that governs such an epoch, by its first epoch.
+    version_groups: BTreeMap<Epoch, GroupSet>,
     pub own_report: GroupReport,
     /// The groups that two groups suspect.
     pub silent_groups: GroupSet,
@@ -119,6 +122,7 @@ impl LivenessView {
             Default::default();
         Self {
             groups,
+            version_groups: BTreeMap::new(),
             own_report,
             silent_groups,
             silence_end_epochs: BTreeMap::new(),
@@ -128,10 +132,21 @@ impl LivenessView {
         }
     }
 
-    /// Returns `None` for a consortium of three groups. A change applies only to epochs that have not
+    /// Follows the versions of `consortium` that govern `next_epoch` or a later epoch.
+    pub fn update_groups(&mut self, consortium: &Consortium, next_epoch: Epoch) {
+        let versions = consortium.list_versions_from(next_epoch);
+        self.version_groups = versions.map(|it| (it.first_epoch, it.get_groups())).collect();
+        self.groups = consortium.list_groups_from(next_epoch);
+    }
+
+    fn get_groups(&self, epoch: Epoch) -> GroupSet {
+        self.version_groups.range(..=epoch).next_back().map_or(self.groups, |(_, groups)| *groups)
+    }
+
+    /// Returns `None` for an epoch with three groups. A change applies only to epochs that have not
     /// closed.
     pub fn get_spare(&self, epoch: Epoch) -> Option<GroupId> {
-        self.get_turn(epoch).get_spare(self.groups)
+        self.get_turn(epoch).get_spare(self.get_groups(epoch))
     }
 
     /// Returns the spare of the epochs that have not closed.
@@ -157,7 +172,7 @@ impl LivenessView {
     /// has been silent since the close, and all triples once the epoch is delayed. A group that returns
     /// may lack the shares, or take itself for the spare of that epoch.
     pub fn list_running_triples(&self, epoch: Epoch) -> impl Iterator<Item = Triple> {
-        self.groups.list_triples().filter(move |triple| {
+        self.get_groups(epoch).list_triples().filter(move |triple| {
             self.get_spare(epoch).is_none_or(|spare| !triple.contains(spare))
                 || self.silent_groups.contains(&triple.get_excluded())
                 || self.silence_end_epochs.get(&triple.get_excluded()) > Some(&epoch)
