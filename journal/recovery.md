@@ -65,4 +65,13 @@ The entries have the hashes that the groups would have signed. So a kept result 
 `model_check/checkpoints.rs` adds restores and checkpoints to the model of the outcome agreement. The faulty operator proposes any checkpoint at any time,
 with either of two rival versions. No gateway helps. The property is that an epoch never has two valid entries.
 
-MODEL
+| Scenario | Groups | States |
+| --- | --- | --- |
+| A faulty group and checkpoints, without aborts | 4 | 18,687 |
+| A faulty group and checkpoints, with aborts and two views | 3 | 57,305 |
+| A faulty group and checkpoints, in two epochs | 3 | 271,339 |
+| A faulty group and up to three restores, without checkpoints | 4 | 50,496 |
+| Two restores and checkpoints, without a faulty group | 3 | 1,203,790 |
+
+The last took 200 s, so the tests search it with one version. The model finds a second entry if a group skips the check of its outcomes or of
+an accepted rival, is not suspended, or is restored without a declaration. It does not cover the two signatures of a handover among three groups.

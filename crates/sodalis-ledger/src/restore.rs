@@ -100,7 +100,7 @@ impl Ledger {
         RestoreResults { next_epoch, versions, entries }: RestoreResults,
         bodies: Vec<Bytes>,
     ) -> Result<(Epoch, Vec<Bytes>), CallError> {
-        if entries.len() > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
+        if entries.len().max(versions.len()) > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
             return Err(CallError::Invalid(format!(
                 "{} entries have {} attachments, expected one each and at most {MAX_ENTRY_COUNT}",
                 entries.len(),

@@ -1,5 +1,7 @@
 //! Groups with empty disks, which are either new or have lost everything.
 
+use rayon::prelude::*;
+
 use super::*;
 
 /// Erases every node's disk, and starts the nodes 60 s before it returns.
@@ -30,6 +32,23 @@ fn groups_that_start_after_the_first_close_sign_no_entry_until_they_are_founded(
             check_continuation(&cluster, &cluster.gateways[0], &[]).await;
         });
     }
+}
+
+#[test]
+fn one_of_three_groups_rejoins_from_empty_disks_without_an_operator_or_a_failed_epoch() {
+    [5_000, -1_000, 300, 700, 1_100].into_par_iter().for_each(|offset_millis| {
+        run_simulation(0, async |world| {
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            cluster.sleep_until_offset(offset_millis).await;
+            cluster.nodes.c.iter().for_each(|node| restore_ledger(node, &Backup::new()));
+            cluster.nodes.c.iter().for_each(Machine::start_process);
+            check_continuation(&cluster, &cluster.gateways[0], &[]).await;
+            for result in &cluster.list_results(&cluster.gateways[0])[1..] {
+                assert_eq!(result.status, Status::Published, "offset_millis={offset_millis}");
+            }
+        });
+    });
 }
 
 #[test]

@@ -20,7 +20,8 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
         lock_directory(&data_directory).with_context(|| format!("stop node {name} first"))?;
     if let Some(backup) = backup {
         let saved: Consortium = parse_file(&backup.join(STORED_CONSORTIUM_FILE), str::parse)?;
-        (saved.check_consistency(&parse_file(&consortium, str::parse)?))
+        let installed: Consortium = parse_file(&consortium, str::parse)?;
+        (saved.check_consistency(&installed))
             .with_context(|| format!("{} is not a backup of this consortium", backup.display()))?;
         let ledger = data_directory.join(LEDGER_DIRECTORY);
         ensure!(
@@ -28,7 +29,11 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
             "{} may have newer results than the backup; omit --backup to keep them, or move it away",
             ledger.display()
         );
-        for path in [STORED_CONSORTIUM_FILE, LEDGER_DIRECTORY] {
+        // A node takes the unrecorded versions of its installed file only if it has no stored history.
+        let is_saved_newer = saved.get_latest().version > installed.get_latest().version;
+        for path in
+            is_saved_newer.then_some(STORED_CONSORTIUM_FILE).into_iter().chain([LEDGER_DIRECTORY])
+        {
             copy_recursively(&backup.join(path), &data_directory.join(path))
                 .with_context(|| format!("cannot copy {}", backup.join(path).display()))?;
         }
