@@ -59,6 +59,7 @@ The entries have the hashes that the groups would have signed. So a kept result 
 - **Among three groups, two handovers can fork the ledger,** because their signers share only one operator. For the same reason, a faulty group and an empty
   one can complete a result for an epoch that they had failed without the third. They cannot fail a published one.
 - **Two restored groups now always need three operators,** unless no epoch closed in between. Release 0.3.0 continued by itself once every gateway had reported.
+- **The code did not shrink.** The deleted inference had about 670 lines. The checkpoint, its proof, the founding and the commands have about 990.
 
 ## Model check
 
