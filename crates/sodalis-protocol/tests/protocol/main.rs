@@ -13,4 +13,5 @@ mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;
+mod tenure;
 mod upgrade;
