@@ -14,7 +14,6 @@ mod config;
 mod count_baselines;
 mod deadline;
 mod delivery;
-mod epoch_limit;
 mod frontend;
 mod groups;
 mod health;
@@ -38,18 +37,17 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use sodalis_host::Host;
-use sodalis_ledger::Ledger;
+use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::config::Approvals;
-use sodalis_protocol::{Consortium, Epoch, Keyring, Name, PerGroup};
+use sodalis_protocol::{Consortium, Epoch, GroupSet, Keyring, Name, PerGroup};
 use sodalis_sketch::CountBaselines;
 use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
 
 pub use abstention::AbstentionCause;
-pub use clock::ConsortiumClock;
+pub use clock::SharedClock;
 pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
-use epoch_limit::EpochLimit;
 pub use frontend::{Frontend, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
@@ -70,7 +68,7 @@ pub struct GatewayParameters {
     pub client: Client,
     pub member: Name,
     pub keyring: watch::Receiver<Keyring>,
-    pub consortium: watch::Receiver<Arc<Consortium>>,
+    pub consortium: SharedHistory,
     pub settings: SubmissionSettings,
     /// How long results and receipts are kept.
     pub retention: Duration,
@@ -84,8 +82,9 @@ pub struct Gateway {
     consortium: watch::Receiver<Arc<Consortium>>,
     settings: SubmissionSettings,
     retention: Duration,
-    clock: ConsortiumClock,
-    epoch_limit: Mutex<EpochLimit>,
+    clock: SharedClock,
+    /// Whether the ledger has been current by `clock`. Until then, the time rests on wall clocks alone.
+    has_ledger_confirmed_time: Mutex<bool>,
     ledger: Ledger,
     outbox: Outbox,
     uploader: Uploader,
@@ -123,6 +122,7 @@ impl Gateway {
         let GatewayParameters { host, client, member, keyring, consortium, settings, retention } =
             parameters;
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
+        let consortium = consortium.subscribe();
         ledger.enable_write_behind();
         let metrics = Metrics::register_metrics(registry);
         let (disk, damaged_files) = (host.get_disk(), metrics.damaged_files.clone());
@@ -138,14 +138,13 @@ impl Gateway {
         metrics.alarms.set(alarms.len() as i64);
         let founders =
             Approvals::from_version(consortium.borrow().get_configuration(Epoch(0)), None);
-        let groups = consortium.borrow().get_groups();
         let peers = watch::Sender::new(list_current_peers(&consortium.borrow(), epoch));
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
-            clock: ConsortiumClock::new(host.get_unix_millis()),
-            epoch_limit: Mutex::new(EpochLimit::new(host.get_unix_millis())),
-            group_health: Mutex::new(PerGroup::from_fn(groups, |_| GroupHealth::default())),
+            clock: SharedClock::new(host.get_unix_millis()),
+            has_ledger_confirmed_time: Mutex::default(),
+            group_health: Mutex::default(),
             open_records: Mutex::new(open_epochs.into_iter().map(|epoch| (epoch, None)).collect()),
             alarms: Mutex::new(alarms.into_iter().map(|a| (a.entry.epoch, a)).collect()),
             approvals: watch::Sender::new(founders),
@@ -174,11 +173,7 @@ impl Gateway {
 
     /// Submits what `source` reports and follows the ledger, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>, source: Arc<dyn ReportSource>) -> Infallible {
-        let polls = self
-            .get_consortium()
-            .get_groups()
-            .into_iter()
-            .map(|group| Box::pin(self.poll_group(group)));
+        let polls = GroupSet::FOUR.into_iter().map(|group| Box::pin(self.follow_group(group)));
         tokio::select! {
             biased;
             never = self.clone().submit_epochs(source) => never,
@@ -207,7 +202,7 @@ impl Gateway {
         Ok(())
     }
 
-    pub fn get_clock(&self) -> &ConsortiumClock {
+    pub fn get_clock(&self) -> &SharedClock {
         &self.clock
     }
 

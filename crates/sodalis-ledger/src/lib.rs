@@ -28,12 +28,13 @@ pub use body_fetcher::verify_body;
 pub use compression::{compress_body, decompress_body};
 pub use download::{DownloadError, Omissions};
 pub use error::LedgerError;
-pub use keyring::{FOUNDING_MARKER_FILE, read_keyring};
+pub use keyring::{FOUNDING_MARKER_FILE, read_founding_deadline, read_keyring};
 pub use ledger::Ledger;
 pub use node_directory::register_group_nodes;
 pub use participant::Participant;
-pub use restore::UPLOAD_WAIT_DURATION;
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
 pub use size_limit::{RetentionStatus, SizeLimit};
-pub use versions::{GetVersionReport, STORED_CONSORTIUM_FILE, VersionReport, VersionStore};
+pub use versions::{
+    STORED_CONSORTIUM_FILE, SharedHistory, VersionStore, extend_history, poll_versions,
+};

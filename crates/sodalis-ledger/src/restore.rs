@@ -3,28 +3,28 @@
 //! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
 //! more than every node uploads the difference.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
-use sodalis_protocol::quorum::Quorums;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Party, PerGroup};
-use tokio::sync::{Notify, watch};
+use sodalis_protocol::{Epoch, GroupId, Name, Party, PerGroup};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::body_fetcher::has_backlog;
 use crate::follower::Follower;
 use crate::service::MAX_ENTRY_COUNT;
 use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
-use crate::versions::LostVersions;
+use crate::versions::extend_history;
 use crate::{BodyId, Ledger, Omissions};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
@@ -33,18 +33,17 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 /// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
 /// peer, `GAP_UPLOAD_DELAY`, and the transfer of `MAX_UPLOAD_BYTES`.
-pub const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
+const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
 
-/// What the tasks of one process share while groups lack results or versions.
+/// What the tasks of one process share while groups lack results.
 #[derive(Default)]
 pub(crate) struct RestoreState {
     /// Whether each group claims to have reached our head, and no poll of it has failed since.
     level_groups: watch::Sender<PerGroup<bool>>,
-    /// See [`Ledger::wait_for_lost_results`].
-    loss_detection: Notify,
-    pub lost_versions: LostVersions,
+    /// See [`Ledger::list_gateway_epochs`].
+    pub gateway_epochs: Mutex<BTreeMap<Name, Epoch>>,
 }
 
 fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
@@ -57,11 +56,13 @@ fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
 pub(crate) struct RestoreResults {
     /// The end of the server's ledger, as the caller knows it.
     next_epoch: Epoch,
+    /// The entries in a gap before `entries` that record a configuration version.
+    versions: Vec<Entry>,
     entries: Vec<Entry>,
 }
 
 impl Rpc for RestoreResults {
-    const METHOD: &'static str = "ledger.restore_results.v1";
+    const METHOD: &'static str = "ledger.restore_results.v2";
     const ACCESS: Access = Access::Members;
     const LANE: Lane = Lane::Bulk;
     type Response = Epoch;
@@ -83,33 +84,23 @@ impl Rpc for GetOmissions {
 }
 
 impl Ledger {
-    pub(crate) fn is_group_level(&self, group: GroupId) -> bool {
-        self.restore.level_groups.borrow()[group]
-    }
-
     pub(crate) fn set_group_level(&self, group: GroupId, is_level: bool) {
         (self.restore.level_groups)
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
     }
 
-    /// Returns whether this ledger has a last entry that no group is known to have.
-    pub fn is_last_entry_unconfirmed(&self) -> bool {
-        is_unconfirmed(&self.restore.level_groups.borrow())
-            && self.get_head() != self.storage.consortium.borrow().get_genesis()
-    }
-
-    /// Waits until a gateway finds that every node that answers has a shorter ledger.
-    pub async fn wait_for_lost_results(&self) {
-        self.restore.loss_detection.notified().await;
+    /// Returns the end of each member's ledger, as its gateway's last poll of this node has claimed.
+    pub fn list_gateway_epochs(&self) -> BTreeMap<Name, Epoch> {
+        self.restore.gateway_epochs.lock().clone()
     }
 
     pub(crate) async fn receive_results(
         self,
         party: Party,
-        RestoreResults { next_epoch, entries }: RestoreResults,
+        RestoreResults { next_epoch, versions, entries }: RestoreResults,
         bodies: Vec<Bytes>,
     ) -> Result<(Epoch, Vec<Bytes>), CallError> {
-        if entries.len() > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
+        if entries.len().max(versions.len()) > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
             return Err(CallError::Invalid(format!(
                 "{} entries have {} attachments, expected one each and at most {MAX_ENTRY_COUNT}",
                 entries.len(),
@@ -121,22 +112,21 @@ impl Ledger {
             return Err(CallError::Invalid("the entries' epochs are not ascending".to_owned()));
         }
         let restoration = self.run_job_for_party(party, move |storage| {
-            storage.restore_results(next_epoch, entries, bodies)
+            extend_history(&storage.consortium, |known| {
+                let mut history = known.clone();
+                versions.iter().try_for_each(|entry| history.apply_entry(entry)).map(|()| history)
+            })?;
+            anyhow::Ok(storage.restore_results(next_epoch, entries, bodies)?)
         });
         restoration.await.map_err(CallError::from_unavailability)?;
         Ok((self.get_head().next_epoch, Vec::new()))
     }
 
-    /// Waits until this ledger has the entries of every one of `peers` that answers.
+    /// Waits until this ledger has the entries of every one of `peers` that answers, or stops growing.
     pub async fn wait_until_level(&self, client: &Client, peers: &[Peer]) {
         let next_epoch = self.get_head().next_epoch;
-        let survey = Survey::query_peers(client, peers, ResultPart::Entry, next_epoch).await;
+        let survey = Survey::query_peers(self, client, peers, ResultPart::Entry, next_epoch).await;
         let end_epoch = survey.list_ledger_ends().map(|(epoch, _)| epoch).max().unwrap_or_default();
-        self.wait_for_offered_entries(end_epoch).await;
-    }
-
-    /// Waits until this ledger reaches `end_epoch`, or stops growing. The offer may be false.
-    pub async fn wait_for_offered_entries(&self, end_epoch: Epoch) {
         while let next_epoch = self.get_head().next_epoch
             && next_epoch < end_epoch
             && timeout(UNDELIVERED_OFFER_TIMEOUT, self.wait_for_epoch(next_epoch)).await.is_ok()
@@ -146,35 +136,19 @@ impl Ledger {
 
     /// Waits until this ledger has every entry that a node or a running gateway has.
     pub async fn wait_until_current(&self, client: &Client, list_peers: impl Fn() -> Vec<Peer>) {
-        let genesis = self.storage.consortium.borrow().get_genesis();
-        let groups = self.get_groups();
-        let max_silent_count = groups.len() - Quorums::new(groups).certificate;
         let (mut previous_head, mut progress_time) = (None, Instant::now());
         loop {
             let (head, peers) = (self.get_head(), list_peers());
             let survey =
-                Survey::query_peers(client, &peers, ResultPart::Entry, head.next_epoch).await;
-            let has_answered =
-                |peer: &Peer| survey.list_ledger_ends().any(|(_, it)| it.party == peer.party);
-            let silent_groups = BTreeSet::from_iter(
-                peers.iter().filter(|it| !has_answered(it)).map(|it| &it.party),
-            );
-            // A group that has taken a version during the outage would refuse entries under the old keys.
-            let may_lack_key = self.may_lack_group_key() || survey.may_lack_group_key();
-            if may_lack_key && head != genesis && silent_groups.len() > max_silent_count {
-                tracing::warn!(
-                    "this group has lost its log or missed a version, and waits for three groups' ledgers"
-                );
-                previous_head = None;
-            } else if previous_head.replace(head) != Some(head) || self.get_head() != head {
+                Survey::query_peers(self, client, &peers, ResultPart::Entry, head.next_epoch).await;
+            if previous_head.replace(head) != Some(head) || self.get_head() != head {
                 progress_time = Instant::now();
             } else if survey.list_offers().is_empty()
                 || progress_time.elapsed() > UNDELIVERED_OFFER_TIMEOUT
             {
                 return;
             }
-            sleep(if previous_head.is_some() { UPLOAD_WAIT_DURATION } else { SEARCH_INTERVAL })
-                .await;
+            sleep(UPLOAD_WAIT_DURATION).await;
         }
     }
 }
@@ -188,8 +162,36 @@ impl Follower {
             let head = self.ledger.get_head();
             if head != genesis {
                 self.restore_until(head.next_epoch).await;
+                self.ledger.request_backfill();
             }
             sleep(SEARCH_INTERVAL).await;
+        }
+    }
+
+    /// Uploads the earlier entries and bodies that the nodes have found at no other node. Two groups must
+    /// lack something, so that one cannot spend this gateway's uplink. Returns `None` after a failure.
+    pub(crate) async fn upload_omitted_results(&self) -> Option<()> {
+        let Self { ledger, client, .. } = self;
+        let (end_epoch, peer_index) =
+            (ledger.get_head().next_epoch, ledger.host.generate_public_random());
+        let mut first_epoch = Epoch(0);
+        loop {
+            let query_group = async |group| {
+                let (peer, request) =
+                    (self.select_peer(group, peer_index)?, GetOmissions { end_epoch });
+                let omissions =
+                    client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()??;
+                Some(ledger.find_omitted_range(omissions, first_epoch..end_epoch).zip(Some(peer)))
+            };
+            let answers = join_all(ledger.get_groups().into_iter().map(query_group)).await;
+            answers.iter().flatten().nth(1)?;
+            let mut ranges = Vec::from_iter(answers.into_iter().flatten().flatten());
+            ranges.sort_by_key(|(epochs, _)| epochs.start);
+            let Some((epochs, peer)) = ranges.get(1) else { return Some(()) };
+            let (entries, bodies) = ledger.read_upload(epochs.clone()).await?;
+            first_epoch = entries.last().map_or(epochs.end, |entry| entry.epoch + 1);
+            let upload = RestoreResults { next_epoch: end_epoch, versions: Vec::new(), entries };
+            client.call_with_attachments(peer, &upload, bodies, OLD_BODY_TIMEOUT).await.ok()?;
         }
     }
 
@@ -203,26 +205,20 @@ impl Follower {
             self.ledger.set_group_level(group, true);
             return None;
         }
-        self.ledger.restore.loss_detection.notify_one();
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
             let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
-            let upload = async |peer: &Peer, next_epoch| {
-                let request = RestoreResults { next_epoch, entries: entries.clone() };
-                let (client, bodies) = (&self.client, bodies.clone());
-                client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT).await.ok()
-            };
-            let has_gap = entries.first()?.epoch > next_epoch;
-            if has_gap {
+            let mut versions = Vec::new();
+            if entries.first()?.epoch > next_epoch {
+                let history = self.ledger.storage.consortium.borrow().clone();
+                let records = history.get_versions().iter().filter_map(|it| it.find_entry());
+                versions.extend(records.filter(|entry| entry.epoch >= next_epoch));
                 sleep(GAP_UPLOAD_DELAY).await;
             }
-            let (new_end, _) = upload(peer, next_epoch).await.filter(|it| it.0 > next_epoch)?;
-            if has_gap {
-                // The other nodes would pass the gap only after a timeout.
-                let others = survey.list_ledger_ends().filter(|(_, other)| *other != peer);
-                let uploads = others.map(|(other_end, other)| upload(other, other_end));
-                join_all(uploads).await;
-            }
+            let request = RestoreResults { next_epoch, versions, entries };
+            let upload =
+                self.client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT);
+            let (new_end, _) = upload.await.ok().filter(|it| it.0 > next_epoch)?;
             tracing::warn!("the groups had lost the epochs from {next_epoch} until {new_end}");
             next_epoch = new_end;
         }
@@ -244,30 +240,6 @@ impl Ledger {
         let omissions =
             self.run_job_for_party(party, move |storage| storage.list_omissions(end_epoch));
         omissions.await.map(Some).map_err(CallError::from_unavailability)
-    }
-
-    /// Uploads the earlier entries and bodies that one of `peers` has found at no node. Returns `Some`
-    /// once that peer has all that this ledger has. The other nodes backfill from it.
-    pub async fn upload_omitted_results(&self, client: &Client, peers: &[Peer]) -> Option<()> {
-        let end_epoch = self.get_head().next_epoch;
-        let request = GetOmissions { end_epoch };
-        let query =
-            async |peer| client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-        let answers = join_all(peers.iter().map(query)).await.into_iter().zip(peers);
-        let mut answers =
-            Vec::from_iter(answers.filter_map(|(answer, peer)| Some((answer?, peer))));
-        let index = (self.host.generate_public_random() as usize).checked_rem(answers.len())?;
-        let (mut omissions, peer) = answers.swap_remove(index);
-        let mut first_epoch = Epoch(0);
-        while let Some(epochs) = self.find_omitted_range(omissions, first_epoch..end_epoch) {
-            let (entries, bodies) = self.read_upload(epochs.clone()).await?;
-            first_epoch = entries.last().map_or(epochs.end, |entry| entry.epoch + 1);
-            let upload = RestoreResults { next_epoch: end_epoch, entries };
-            client.call_with_attachments(peer, &upload, bodies, OLD_BODY_TIMEOUT).await.ok()?;
-            // Other gateways fill the same omissions.
-            omissions = query(peer).await?;
-        }
-        Some(())
     }
 
     /// Returns the first range of `omissions` within `epochs` that this ledger may be able to fill.
@@ -325,7 +297,7 @@ mod tests {
     async fn open_ledger(fixture: &TestConsortium) -> (Ledger, TempDir) {
         let directory = tempfile::tempdir().unwrap();
         let host = SystemHost::open_directory(directory.path()).unwrap();
-        let consortium = watch::channel(fixture.consortium.clone()).1;
+        let consortium = watch::Sender::new(fixture.consortium.clone());
         (Ledger::open_on_host(host, consortium).await.unwrap(), directory)
     }
 
@@ -341,13 +313,19 @@ mod tests {
         ledger.append_entries(vec![entry.clone()]).await.unwrap();
         let forged_entry = Entry { previous_hash: entry.get_head().hash, ..entry.clone() };
         let upload_entry = |entry: &Entry| {
-            let request =
-                RestoreResults { next_epoch: entry.epoch + 1, entries: vec![entry.clone()] };
+            let request = RestoreResults {
+                next_epoch: entry.epoch + 1,
+                versions: Vec::new(),
+                entries: vec![entry.clone()],
+            };
             ledger.clone().receive_results(get_member(0), request, vec![body.clone()])
         };
         upload_entry(&forged_entry).await.unwrap_err();
-        let request =
-            RestoreResults { next_epoch: entry.epoch + 1, entries: vec![entry.clone(); 2] };
+        let request = RestoreResults {
+            next_epoch: entry.epoch + 1,
+            versions: Vec::new(),
+            entries: vec![entry.clone(); 2],
+        };
         let upload = ledger.clone().receive_results(get_member(0), request, vec![body.clone(); 2]);
         upload.await.expect_err("a repeated entry was accepted");
         upload_entry(&entry).await.unwrap();
@@ -363,7 +341,8 @@ mod tests {
         let job = ledger.run_job_for_party(get_member(0), move |_| receiver.recv());
         assert!(job.now_or_never().is_none());
         let upload_nothing = |index| {
-            let request = RestoreResults { next_epoch: Epoch(0), entries: Vec::new() };
+            let request =
+                RestoreResults { next_epoch: Epoch(0), versions: Vec::new(), entries: Vec::new() };
             ledger.clone().receive_results(get_member(index), request, Vec::new())
         };
         upload_nothing(1).await.unwrap();

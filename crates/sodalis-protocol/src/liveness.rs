@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quorum::Quorums;
 use crate::rpc::{Access, Rpc};
-use crate::{Epoch, GroupId, GroupSet, Triple};
+use crate::{Consortium, Epoch, GroupId, GroupSet, Triple};
 
 /// The most epochs in [`GroupReport::delays`].
 pub const MAX_DELAY_COUNT: usize = 32;
@@ -88,10 +88,15 @@ fn list_delays(reports: &GroupReports) -> impl Iterator<Item = (Epoch, Turn)> {
 /// What a group concludes from the reports of all groups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LivenessView {
+    /// The groups of any epoch that is not final.
     groups: GroupSet,
+    /// The groups of each version that governs such an epoch, by its first epoch.
+    version_groups: BTreeMap<Epoch, GroupSet>,
     pub own_report: GroupReport,
     /// The groups that two groups suspect.
     pub silent_groups: GroupSet,
+    /// For each group that has been silent, the first epoch that closed after its silence.
+    silence_end_epochs: BTreeMap<GroupId, Epoch>,
     delayed_epochs: BTreeSet<Epoch>,
     /// The adopted turns, by the first epoch to which each applies.
     turns: BTreeMap<Epoch, Turn>,
@@ -115,13 +120,33 @@ impl LivenessView {
     pub fn new(groups: GroupSet) -> Self {
         let (own_report, silent_groups, delayed_epochs, turns, max_reported_turn) =
             Default::default();
-        Self { groups, own_report, silent_groups, delayed_epochs, turns, max_reported_turn }
+        Self {
+            groups,
+            version_groups: BTreeMap::new(),
+            own_report,
+            silent_groups,
+            silence_end_epochs: BTreeMap::new(),
+            delayed_epochs,
+            turns,
+            max_reported_turn,
+        }
     }
 
-    /// Returns `None` for a consortium of three groups. A change applies only to epochs that have not
+    /// Follows the versions of `consortium` that govern `next_epoch` or a later epoch.
+    pub fn update_groups(&mut self, consortium: &Consortium, next_epoch: Epoch) {
+        let versions = consortium.list_versions_from(next_epoch);
+        self.version_groups = versions.map(|it| (it.first_epoch, it.get_groups())).collect();
+        self.groups = consortium.list_groups_from(next_epoch);
+    }
+
+    fn get_groups(&self, epoch: Epoch) -> GroupSet {
+        self.version_groups.range(..=epoch).next_back().map_or(self.groups, |(_, groups)| *groups)
+    }
+
+    /// Returns `None` for an epoch with three groups. A change applies only to epochs that have not
     /// closed.
     pub fn get_spare(&self, epoch: Epoch) -> Option<GroupId> {
-        self.get_turn(epoch).get_spare(self.groups)
+        self.get_turn(epoch).get_spare(self.get_groups(epoch))
     }
 
     /// Returns the spare of the epochs that have not closed.
@@ -143,12 +168,14 @@ impl LivenessView {
         self.delayed_epochs.contains(&epoch)
     }
 
-    /// Returns the triples that must evaluate `epoch`: the primaries, the triple without each silent
-    /// group, and all triples once the epoch is delayed.
+    /// Returns the triples that must evaluate `epoch`: the primaries, the triple without each group that
+    /// has been silent since the close, and all triples once the epoch is delayed. A group that returns
+    /// may lack the shares, or take itself for the spare of that epoch.
     pub fn list_running_triples(&self, epoch: Epoch) -> impl Iterator<Item = Triple> {
-        self.groups.list_triples().filter(move |triple| {
+        self.get_groups(epoch).list_triples().filter(move |triple| {
             self.get_spare(epoch).is_none_or(|spare| !triple.contains(spare))
                 || self.silent_groups.contains(&triple.get_excluded())
+                || self.silence_end_epochs.get(&triple.get_excluded()) > Some(&epoch)
                 || self.is_delayed(epoch)
         })
     }
@@ -175,6 +202,10 @@ impl LivenessView {
         self.own_report.delays.retain(|&epoch, _| epoch + 1 >= position.next_epoch);
         reports.insert(own_group, self.own_report.clone());
         self.silent_groups = find_silent_groups(reports.values(), self.groups);
+        self.silence_end_epochs
+            .retain(|_, it| (position.next_epoch + 1..=position.current_epoch).contains(it));
+        self.silence_end_epochs
+            .extend(self.silent_groups.into_iter().map(|it| (it, position.current_epoch)));
         self.delayed_epochs = list_delays(&reports).map(|(epoch, _)| epoch).collect();
         self.own_report.turn = self.compute_own_turn(&reports, position);
         reports.insert(own_group, self.own_report.clone());

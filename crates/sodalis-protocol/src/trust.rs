@@ -1,26 +1,57 @@
 //! Derives the network layer's trust from the configuration history.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use sodalis_base::trust::{TrustSet, TrustSource};
 
-use crate::config::deduplicate_addresses;
-use crate::{Consortium, Epoch, GroupId, Party};
+use crate::{Configuration, Consortium, Epoch, GroupId, GroupSet, Party};
 
 /// How long a superseded configuration stays trusted, so that its last epochs can finish.
 const GRACE_MILLIS: u64 = 60_000;
 
+/// Covers the interval at which a process refreshes its trust set.
+const REVOCATION_LEAD_MILLIS: u64 = 5_000;
+
+impl Consortium {
+    /// Returns whether both an operator of `group` and its successor are trusted after the close of `epoch`.
+    pub fn has_two_operators(&self, group: GroupId, epoch: Epoch) -> bool {
+        let unix_millis = self.get_close_millis(epoch).saturating_sub(REVOCATION_LEAD_MILLIS);
+        let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
+        let trusted = self
+            .list_versions_from(oldest_epoch)
+            .filter(|it| !self.is_operator_revoked(group, it, unix_millis));
+        trusted.skip(1).any(|it| it.replaced_group == Some(group))
+    }
+
+    /// Returns whether the operator that `group` has in `configuration` is replaced and no longer needed.
+    ///
+    /// Among four groups, the others can finish its last epoch, so it is revoked before the first upload to
+    /// its successor. Among three, it has `GRACE_MILLIS`.
+    fn is_operator_revoked(
+        &self,
+        group: GroupId,
+        configuration: &Configuration,
+        unix_millis: u64,
+    ) -> bool {
+        let is_due = |later: &Configuration| {
+            later.replaced_group == Some(group)
+                && self.get_close_millis(later.first_epoch)
+                    <= unix_millis.saturating_add(REVOCATION_LEAD_MILLIS)
+        };
+        self.list_later_handovers(group, configuration.first_epoch).next().is_some()
+            || configuration.get_groups() == GroupSet::FOUR
+                && self.list_versions_from(configuration.first_epoch).skip(1).any(is_due)
+    }
+}
+
 impl TrustSource for Consortium {
     /// Trusts the authorities of the configuration in effect, of later ones, and for
-    /// `GRACE_MILLIS` those of its predecessor, but none of a replaced group.
+    /// `GRACE_MILLIS` those of its predecessor, but none of a revoked operator.
     fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
         let oldest_epoch = self.get_epoch_at(unix_millis.saturating_sub(GRACE_MILLIS));
         let mut trusted = TrustSet::default();
         for configuration in self.list_versions_from(oldest_epoch) {
             let is_replaced = |party: &Party| {
                 matches!(party, Party::Group(group)
-                    if self.list_later_handovers(*group, configuration.first_epoch).next().is_some())
+                    if self.is_operator_revoked(*group, configuration, unix_millis))
             };
             for (id, group) in configuration.groups.iter_by_group() {
                 if !is_replaced(&Party::Group(id)) {
@@ -32,58 +63,6 @@ impl TrustSource for Consortium {
             trusted.upload_bytes = trusted.upload_bytes.max(sketch_bytes);
             let listed = configuration.list_authorities().filter(|(party, _)| !is_replaced(party));
             trusted.authorities.extend(listed.map(|(party, pem)| (party, pem.to_owned())));
-        }
-        trusted
-    }
-}
-
-/// The histories whose parties a process connects to.
-///
-/// A process that was down may reach nobody under the history that it has accepted. So it also
-/// connects to the parties of its installed file, which can then tell it what the consortium uses.
-#[derive(Clone)]
-pub struct TrustedHistories {
-    pub accepted: Arc<Consortium>,
-    /// Counts only while it extends `accepted`. An older one may have revoked authorities.
-    pub installed: Arc<Consortium>,
-}
-
-impl TrustedHistories {
-    /// Returns `installed` if it extends `accepted`.
-    pub fn find_extension(&self) -> Option<&Arc<Consortium>> {
-        let Self { accepted, installed } = self;
-        let is_longer = installed.get_latest().version > accepted.get_latest().version;
-        (is_longer && accepted.check_consistency(installed).is_ok()).then_some(installed)
-    }
-
-    pub fn list_endpoints(&self, group: GroupId, epoch: Epoch) -> Vec<String> {
-        let histories = [&self.accepted].into_iter().chain(self.find_extension());
-        deduplicate_addresses(histories.flat_map(|history| history.list_endpoints(group, epoch)))
-    }
-}
-
-impl TrustSource for TrustedHistories {
-    /// The consortium may have refused the installed versions. So an authority that `accepted` has
-    /// revoked can serve them at its group's addresses, but cannot call this process.
-    fn get_trust_set(&self, unix_millis: u64) -> TrustSet {
-        let mut trusted = self.accepted.get_trust_set(unix_millis);
-        if let Some(installed) = self.find_extension() {
-            let added = installed.get_trust_set(unix_millis);
-            let signed_versions =
-                self.accepted.get_versions().iter().filter(|it| it.signatures.is_some());
-            let known: BTreeSet<_> = signed_versions
-                .flat_map(|it| it.configuration.list_authorities().map(|(_, pem)| pem))
-                .collect();
-            for (party, pem) in added.authorities {
-                if !known.contains(pem.as_str()) {
-                    trusted.authorities.push((party, pem));
-                } else if trusted.authorities.iter().all(|(_, current)| *current != pem) {
-                    trusted.server_authorities.push((party, pem));
-                }
-            }
-            for (group, networks) in added.networks {
-                trusted.networks.entry(group).or_default().extend(networks);
-            }
         }
         trusted
     }

@@ -43,12 +43,13 @@ impl NodeContext {
     /// Succeeds if the node is ready, live and not demoted, its ledger is current, and it knows live
     /// nodes of two other groups.
     pub fn check_health(&self) -> Result<(), CallError> {
-        if let Some(contradiction) =
-            self.ledger.get_contradiction().or(self.ledger.get_configuration_fork())
-        {
+        if let Some(contradiction) = self.ledger.get_contradiction() {
             return Err(CallError::Unavailable(contradiction));
         }
         let state = self.get_current_state()?;
+        if state.get_head().next_epoch >= self.get_tenure().end_epoch {
+            self.check_tenure()?;
+        }
         let group_millis = self.get_group_millis()?;
         self.check_freshness()?;
         self.check_readiness().map_err(CallError::from_unavailability)?;
@@ -66,6 +67,11 @@ impl NodeContext {
             )));
         }
         let next_epoch = state.get_head().next_epoch;
+        if state.is_suspended() {
+            return Err(CallError::Unavailable(format!(
+                "`sodalis recovery` has suspended the group, which waits for a checkpoint from epoch {next_epoch} on"
+            )));
+        }
         if !state.get_recovery().is_logged(next_epoch) {
             return Err(CallError::Unavailable(format!(
                 "the group has started without a log, and waits for the other groups to finalize epoch \
@@ -82,7 +88,7 @@ impl NodeContext {
         }
         let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
         let mut unknown_groups = self.list_other_groups().into_iter().filter(is_unknown);
-        let groups = self.get_consortium().get_groups();
+        let groups = self.list_groups();
         let spare_count = groups.len() - Quorums::new(groups).certificate;
         match unknown_groups.nth(spare_count) {
             Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),

@@ -33,9 +33,9 @@ impl Collector for ControlMetrics {
                 .unwrap_or(f64::NAN)
         };
         let group_millis = context.get_group_millis();
-        let other_millis = context.clock_limit.find_other_millis();
-        let median_millis = (group_millis.clone())
-            .map(|own| other_millis.map_or(own, |[earlier, later]| own.clamp(earlier, later)));
+        let wall_millis = context.host.get_unix_millis();
+        let median_millis =
+            group_millis.clone().map(|_| context.time.lock().compute_median(wall_millis));
         let weight = roster.weights.values().next_back().and_then(|last| last.get(&context.name));
         let gauges = [
             ("raft_is_leader", "Whether this node leads its group", f64::from(status.is_leader)),
@@ -72,7 +72,7 @@ impl Collector for ControlMetrics {
             (
                 "clock_skew_seconds",
                 "How far this node's clock is ahead of the median of the groups'",
-                compute_seconds_since(Ok(context.host.get_unix_millis()), median_millis),
+                compute_seconds_since(Ok(wall_millis), median_millis),
             ),
             (
                 "ledger_missing_bodies",
@@ -84,7 +84,10 @@ impl Collector for ControlMetrics {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
         }
-        let (groups, view) = (context.get_consortium().get_groups(), context.liveness.get_view());
+        let (groups, view) = (
+            context.get_consortium().get_configuration(next_epoch).get_groups(),
+            context.liveness.get_view(),
+        );
         encode_gauges(
             &mut encoder,
             ["group_is_silent", "Whether two groups report that a group does not answer", "group"],
@@ -93,7 +96,7 @@ impl Collector for ControlMetrics {
         encode_gauges(
             &mut encoder,
             ["group_is_spare", "Whether a group is the spare", "group"],
-            groups.into_iter().map(|it| (it, (view.get_latest_spare() == Some(it)).into())),
+            groups.into_iter().map(|it| (it, (view.get_spare(next_epoch + 1) == Some(it)).into())),
         )?;
         let slow_resource = context.find_slow_resource();
         encode_gauges(

@@ -46,13 +46,17 @@ impl NodeContext {
             return Err(ReadinessError::MissingVersion(version));
         }
         let Ok(group_millis) = self.get_group_millis() else { return Ok(()) };
-        let skew = Duration::from_millis(group_millis.abs_diff(self.host.get_unix_millis()));
+        let voter_millis = self.find_reported_millis(self.group).unwrap_or(group_millis);
+        let skew = Duration::from_millis(voter_millis.abs_diff(self.host.get_unix_millis()));
         if skew > MAX_CLOCK_SKEW && consortium.get_latest().timing.clock == ClockKind::System {
             return Err(ReadinessError::ClockSkew(skew.as_secs()));
         }
         let next_epoch = self.replica.get_state().get_head().next_epoch;
-        let keyring = self.keyring.borrow();
+        let (tenure, keyring) = (self.get_tenure(), self.keyring.borrow());
         for epoch in [next_epoch, consortium.get_epoch_at(group_millis).max(next_epoch)] {
+            if !tenure.contains(epoch) {
+                continue;
+            }
             let public_keys = consortium.list_effective_keys(&Party::Group(self.group), epoch);
             if public_keys.into_iter().all(|key| keyring.find_key(key).is_none()) {
                 return Err(ReadinessError::MissingKey(epoch));

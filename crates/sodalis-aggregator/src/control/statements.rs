@@ -74,7 +74,7 @@ fn list_recipients(
     receipts: &BTreeMap<Peer, StatementReceipt>,
 ) -> BTreeSet<Peer> {
     let voters =
-        context.list_other_groups().into_iter().flat_map(|group| context.list_voters(group));
+        context.list_other_groups().into_iter().flat_map(|group| context.list_recipients(group));
     let add_leader = |voter: Peer| {
         let address = receipts.get(&voter).and_then(|receipt| receipt.leader_address.clone());
         let address = address.filter(|address| is_network_address(address));
@@ -133,7 +133,11 @@ async fn receive_certificates(
     set: &StatementSet,
 ) {
     let state = context.replica.get_state();
-    let certificates = store.borrow().select_new_certificates(&set.certificates, &state);
+    let certificates = store.borrow().select_new_certificates(
+        &set.certificates,
+        &state,
+        &context.get_consortium(),
+    );
     for certificate in certificates {
         if let Err(error) = context.verify_certificate(certificate.clone()).await {
             return tracing::debug!(%error, "another group has sent an invalid certificate");

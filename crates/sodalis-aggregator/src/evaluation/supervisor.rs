@@ -135,7 +135,11 @@ impl Evaluation {
             let mut has_changed = epochs.extract_if(.., is_obsolete).count() > 0;
             for (epoch, _) in active_epochs {
                 let tasks = epochs.entry(epoch).or_insert_with(|| EpochTasks::new(&self, epoch));
-                let triples = view.list_running_triples(epoch);
+                // The leader's view may be older or newer than this node's history.
+                let groups = tasks.shares.groups;
+                let triples = view
+                    .list_running_triples(epoch)
+                    .filter(|it| groups.list_triples().any(|known| known == *it));
                 has_changed |= tasks.assign_sessions(&self, &state, triples);
             }
             if has_changed {
@@ -166,7 +170,8 @@ impl Evaluation {
         let last_open_epoch = state.get_open_epochs().keys().next_back();
         let end = first_distant_epoch.max(last_open_epoch.map_or(Epoch(0), |last| *last + 1));
         let (mut epochs, mut has_late_evaluation) = (Vec::new(), false);
-        for epoch in (state.get_window().start.0..state.get_window().end.min(end).0).map(Epoch) {
+        let window = state.get_window(consortium);
+        for epoch in (window.start.0..window.end.min(end).0).map(Epoch) {
             let configuration_hash = consortium.get_configuration_hash(epoch);
             let timing = consortium.get_configuration(epoch).timing;
             let open = state.get_open_epochs().get(&epoch);
@@ -186,7 +191,10 @@ impl Evaluation {
                         && elapsed_millis < timing.vote_deadline_ms
                 }
             };
-            if is_active && !self.context.are_shares_obsolete(state, epoch) {
+            if is_active
+                && self.context.get_tenure().contains(epoch)
+                && !self.context.are_shares_obsolete(state, epoch)
+            {
                 epochs.push((epoch, configuration_hash));
                 has_late_evaluation |= open
                     .is_some_and(|it| it.manifest.is_some() && it.vote.is_none())

@@ -5,6 +5,7 @@
 //! ([`receipts`]).
 
 mod acceptance;
+mod copy_priority;
 mod milestones;
 mod receipts;
 mod shards;
@@ -22,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use acceptance::Acceptance;
+use copy_priority::CopyPriority;
 use milestones::Milestones;
 pub use shards::{CheckShards, ForwardShard};
 
@@ -34,6 +36,7 @@ struct Ingest {
     store: Arc<ShareStore>,
     stages: StageMetrics,
     milestones: Milestones,
+    copy_priority: CopyPriority,
     /// The submissions whose header this node has received.
     acceptances: Mutex<BTreeMap<Epoch, BTreeMap<Name, Vec<Acceptance>>>>,
     start_time: Instant,
@@ -52,6 +55,7 @@ pub fn start_ingest(
         store: store.clone(),
         stages: stages.clone(),
         milestones: Milestones::start_task(context, tasks),
+        copy_priority: CopyPriority::default(),
         acceptances: Mutex::default(),
         start_time: Instant::now(),
     });
@@ -70,10 +74,15 @@ impl Ingest {
     fn check_epoch_window(&self, state: &GroupState, epoch: Epoch) -> Result<(), CallError> {
         let (consortium, now_millis) =
             (self.context.get_consortium(), self.context.get_group_millis()?);
+        if !self.context.get_tenure().contains(epoch) {
+            return Err(CallError::Unavailable(format!(
+                "this operator does not run its group in epoch {epoch}"
+            )));
+        }
         let vote_deadline_ms = consortium.get_configuration(epoch).timing.vote_deadline_ms;
         let millis_since_close = now_millis.saturating_sub(consortium.get_close_millis(epoch));
         let cause = if epoch > consortium.get_epoch_at(now_millis) + 1
-            || epoch >= state.get_window().end
+            || epoch >= state.get_window(&consortium).end
             || state.is_far_past_seals(self.context.group, epoch, &consortium)
         {
             "is not open yet"

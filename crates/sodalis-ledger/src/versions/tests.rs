@@ -1,248 +1,140 @@
-//! Which versions a gateway or node accepts from the groups.
+//! Which sources a process takes versions from, and what it keeps across a restart.
 
 use sodalis_base::trust::TrustSource;
 use sodalis_host::SystemHost;
-use sodalis_net::{CallError, Message, Request, Transport};
-use sodalis_protocol::ledger::Outcome;
-use sodalis_protocol::rpc::encode_value;
+use sodalis_protocol::ledger::{Entry, Outcome, UnsignedEntry};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Configuration, Epoch};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use sodalis_protocol::{Configuration, Epoch, GroupId, Party};
+use tempfile::TempDir;
 
+use super::service::VersionOffers;
 use super::*;
+use crate::Ledger;
 
-/// Answers every poll with `version` for `serving_groups`, and with no version for the others.
-struct MockGroups {
-    version: SignedConfiguration,
-    serving_groups: &'static [GroupId],
-    /// One permit for each response with `version`.
-    responses: Semaphore,
+const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+
+fn open_history(directory: &TempDir, installed: &Consortium) -> anyhow::Result<VersionStore> {
+    VersionStore::open_on_host(SystemHost::open_directory(directory.path())?, installed.clone())
 }
 
-#[async_trait::async_trait]
-impl Transport for MockGroups {
-    async fn send_request(&self, peer: &Peer, _: Request) -> Result<Message, CallError> {
-        // Without this, a follower that accepts every response would never yield.
-        tokio::task::yield_now().await;
-        let is_served = self.serving_groups.iter().any(|&group| peer.party == Party::Group(group));
-        self.responses.add_permits(is_served.into());
-        let body = encode_value(&Vec::from_iter(is_served.then_some(&self.version))).into();
-        Ok(Message { body, attachments: Vec::new() })
-    }
+fn add_unrecorded_version(history: &Consortium, version: Configuration) -> Consortium {
+    history.create_extension(&[TestConsortium::sign_configuration(version)]).unwrap()
 }
 
-/// Returns whether the gateway of the first member accepts a version 2 with `change` applied.
-async fn check_acceptance(
-    serving_groups: &'static [GroupId],
-    change: impl FnOnce(&mut Configuration),
-) -> bool {
-    let consortium = (*TestConsortium::new(5).consortium).clone();
-    let mut successor = consortium.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 10);
-    change(&mut successor);
-    let version = TestConsortium::sign_configuration(successor);
-    let groups = Arc::new(MockGroups { version, serving_groups, responses: Semaphore::new(0) });
-
-    let data_directory = tempfile::tempdir().unwrap();
-    let host = SystemHost::open_directory(data_directory.path()).unwrap();
-    let party = Party::Member(TestConsortium::get_member_name(0));
-    let store = VersionStore::open_on_host(host.clone(), party, consortium).unwrap();
-    let ledger = Ledger::open_on_host(host, store.watch_consortium()).await.unwrap();
-    let client = Client::new(groups.clone());
-    tokio::select! {
-        never = store.follow_groups(&client, &ledger) => match never {},
-        _ = groups.responses.acquire_many(2 * serving_groups.len() as u32) => {}
-    }
-    store.watch_consortium().borrow().get_latest().version == 2
+/// Returns 20 entries, of which the first records a new key of group a, and the resulting history.
+fn create_chain(first: &TestConsortium) -> (Vec<Entry>, Arc<Consortium>) {
+    let mut rotation = first.consortium.get_latest().create_successor(FIRST_EPOCH);
+    rotation.groups.a.signing_key =
+        TestConsortium::get_rotated_key(&Party::Group(GroupId::A)).get_public_key();
+    let (proposal, hash) =
+        (TestConsortium::sign_proposal(rotation), first.consortium.get_fingerprint());
+    let entry = first.sign_entry(UnsignedEntry::new(
+        FIRST_EPOCH,
+        hash,
+        Outcome::Failed,
+        Some(proposal.into()),
+    ));
+    let mut second = TestConsortium { consortium: first.consortium.clone() };
+    Arc::make_mut(&mut second.consortium).apply_entry(&entry).unwrap();
+    let create_next = |last: &Entry| Some(second.create_entry(last.get_head(), Outcome::Failed));
+    (std::iter::successors(Some(entry), create_next).take(20).collect(), second.consortium)
 }
 
 #[tokio::test]
-async fn gateway_accepts_a_version_only_once_two_groups_serve_it() {
-    assert!(!check_acceptance(&[GroupId::C], |_| {}).await);
-    assert!(check_acceptance(&[GroupId::A, GroupId::C], |_| {}).await);
+async fn ledger_verifies_a_batch_with_its_own_versions_and_reopens_with_them() {
+    let (first, directory) = (TestConsortium::new(5), TempDir::new().unwrap());
+    let (entries, expected) = create_chain(&first);
+    for entries in [entries, Vec::new()] {
+        let history = SharedHistory::new(first.consortium.clone());
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let ledger = Ledger::open_on_host(host, history.clone()).await.unwrap();
+        ledger.append_entries(entries).await.unwrap();
+        assert_eq!(ledger.get_head().next_epoch, FIRST_EPOCH + 20);
+        assert_eq!(*history.borrow(), expected);
+        let retired_key_entry = first.create_entry(ledger.get_head(), Outcome::Failed);
+        ledger.append_entries(vec![retired_key_entry]).await.unwrap_err();
+    }
 }
 
-#[tokio::test]
-async fn gateway_refuses_a_new_authority_for_its_own_member_only() {
-    for (member_index, is_accepted) in [(0, false), (1, true)] {
-        let add_authority = |successor: &mut Configuration| {
-            let member = successor.members.get_mut(&TestConsortium::get_member_name(member_index));
-            member.unwrap().authorities.push("another authority".to_owned());
-        };
-        assert_eq!(
-            check_acceptance(&sodalis_protocol::GroupSet::THREE, add_authority).await,
-            is_accepted
+#[test]
+fn recorded_version_needs_one_group_and_an_unrecorded_one_two() {
+    let first = TestConsortium::new(5);
+    let create_version = |offset| {
+        [TestConsortium::sign_configuration(
+            first.consortium.get_latest().create_successor(FIRST_EPOCH + offset),
+        )]
+    };
+    let (history, mut offers) =
+        (SharedHistory::new(first.consortium.clone()), VersionOffers::default());
+    for (group, offset, expected) in
+        [(GroupId::A, 5, 1), (GroupId::A, 5, 1), (GroupId::B, 6, 1), (GroupId::C, 5, 2)]
+    {
+        offers.add_offer(group, &create_version(offset), &history);
+        assert_eq!(history.borrow().get_latest().version, expected);
+    }
+    let second = TestConsortium { consortium: history.borrow().clone() };
+    let third = second
+        .record_version(second.consortium.get_latest().create_successor(FIRST_EPOCH + 30))
+        .consortium;
+    offers.add_offer(GroupId::B, third.get_next_versions(2), &history);
+    assert_eq!(*history.borrow(), third);
+
+    let cancellation = Configuration {
+        base_version: Some(1),
+        ..third.get_latest().create_successor(FIRST_EPOCH + 40)
+    };
+    for group in [GroupId::A, GroupId::B] {
+        offers.add_offer(
+            group,
+            &[TestConsortium::sign_configuration(cancellation.clone())],
+            &history,
         );
     }
-}
-
-/// Serves `version` at `address`, and holds every other poll.
-struct MockEndpoint {
-    version: SignedConfiguration,
-    address: String,
-}
-
-#[async_trait::async_trait]
-impl Transport for MockEndpoint {
-    async fn send_request(&self, peer: &Peer, _: Request) -> Result<Message, CallError> {
-        tokio::task::yield_now().await;
-        if peer.address != self.address {
-            std::future::pending::<()>().await;
-        }
-        Ok(Message { body: encode_value(&vec![&self.version]).into(), attachments: Vec::new() })
-    }
-}
-
-#[tokio::test]
-async fn node_learns_a_version_from_any_endpoint_of_its_group_before_a_poll_ends() {
-    let addresses = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"].map(str::to_owned);
-    let mut consortium = (*TestConsortium::new(5).consortium).clone();
-    let mut second = consortium.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 10);
-    second.groups[GroupId::A].endpoints = addresses.to_vec();
-    let third = second.create_successor(TestConsortium::FIRST_EPOCH + 20);
-    consortium.append_version(TestConsortium::sign_configuration(second)).unwrap();
-    let version = TestConsortium::sign_configuration(third);
-
-    for address in addresses {
-        let data_directory = tempfile::tempdir().unwrap();
-        let host = SystemHost::open_directory(data_directory.path()).unwrap();
-        let party = Party::Group(GroupId::A);
-        let store = VersionStore::open_on_host(host.clone(), party, consortium.clone()).unwrap();
-        let ledger = Ledger::open_on_host(host, store.watch_consortium()).await.unwrap();
-        let client = Client::new(Arc::new(MockEndpoint { version: version.clone(), address }));
-        let mut changes = store.watch_consortium();
-        tokio::select! {
-            never = store.follow_groups(&client, &ledger) => match never {},
-            _ = timeout(POLL_DURATION, changes.changed()) => {}
-        }
-        assert_eq!(changes.borrow().get_latest().version, 3);
-    }
-}
-
-/// Appends a version on `base_version` that starts in `first_epoch`.
-fn extend_history(history: &Consortium, base_version: u32, first_epoch: Epoch) -> Consortium {
-    let successor = history.get_latest().create_successor(first_epoch);
-    let groups = history.find_version(base_version).unwrap().groups.clone();
-    let successor = Configuration { base_version: Some(base_version), groups, ..successor };
-    let mut extended = history.clone();
-    extended.append_version(TestConsortium::sign_configuration(successor)).unwrap();
-    extended
-}
-
-/// Tries every history of four versions within six epochs, at every time.
-#[test]
-fn installed_version_never_changes_a_started_epoch() {
-    let epochs = || (0..6).map(|offset| TestConsortium::FIRST_EPOCH + offset);
-    let mut histories = vec![(*TestConsortium::new(0).consortium).clone()];
-    let mut cancellation_count = 0;
-    while let Some(known) = histories.pop() {
-        for base in known.get_versions().iter().map(|signed| &signed.configuration) {
-            for first_epoch in epochs().filter(|&epoch| epoch > base.first_epoch) {
-                let extended = extend_history(&known, base.version, first_epoch);
-                let known_version = known.get_latest().version;
-                let changed_epoch = extended.find_first_changed_epoch(known_version).unwrap();
-                let is_unchanged = |epoch| {
-                    known.get_configuration_hash(epoch) == extended.get_configuration_hash(epoch)
-                };
-                for current_epoch in epochs() {
-                    assert_eq!(is_unchanged(current_epoch), current_epoch < changed_epoch);
-                    let change = admission::Change {
-                        is_installed: false,
-                        conflicting_epoch: None,
-                        known: &known,
-                        extended: &extended,
-                        changed_epoch,
-                        current_epoch,
-                        next_ledger_epoch: current_epoch,
-                    };
-                    let is_admitted =
-                        |source| change.check_admission(&Party::Group(GroupId::A), source).is_ok();
-                    assert_eq!(is_admitted(Source::InstalledFile), is_unchanged(current_epoch + 1));
-                    let started_version = known.get_configuration(current_epoch).version;
-                    assert!(
-                        extended.is_effective(started_version) || !is_admitted(Source::OtherGroup)
-                    );
-                }
-                cancellation_count += usize::from(!extended.is_effective(known_version));
-                histories.extend((known_version < 3).then_some(extended));
-            }
-        }
-    }
-    assert!(cancellation_count > 100, "{cancellation_count}");
+    assert_eq!(*history.borrow(), third);
 }
 
 #[test]
-fn one_group_cannot_give_a_withheld_version_to_a_node_whose_ledger_is_behind() {
-    let (first_epoch, known) = (TestConsortium::FIRST_EPOCH, TestConsortium::new(5).consortium);
-    let changed_epoch = first_epoch + 10;
-    let extended = extend_history(&known, 1, changed_epoch);
-    for (source, current_offset, ledger_offset, expected) in [
-        (Source::OtherGroup, 100, 0, false),
-        (Source::OtherGroup, 100, 10, false),
-        (Source::OtherGroup, 100, 99, true),
-        (Source::OtherGroup, 9, 0, true),
-        (Source::TrustedPeers, 100, 0, true),
+fn refused_file_lets_no_revoked_authority_identify_a_server() {
+    let first =
+        TestConsortium::with_changes(5, |it| it.groups.a.authorities = vec!["revoked".into()]);
+    let mut revocation = first.consortium.get_latest().create_successor(FIRST_EPOCH + 1);
+    revocation.groups.a.authorities.clear();
+    let stored = add_unrecorded_version(&first.consortium, revocation.clone());
+    let groups = first.consortium.get_latest().groups.clone();
+    let cancellation = Configuration {
+        base_version: Some(1),
+        groups,
+        ..revocation.create_successor(FIRST_EPOCH + 1)
+    };
+    let (refused, directory) =
+        (add_unrecorded_version(&stored, cancellation), TempDir::new().unwrap());
+    for installed in [&stored, &refused] {
+        let store = open_history(&directory, installed).unwrap();
+        store.merge_installed_file(&refused);
+        let trusted =
+            store.history.borrow().get_trust_set(stored.get_close_millis(FIRST_EPOCH + 10));
+        assert_eq!(trusted.authorities, []);
+    }
+}
+
+#[test]
+fn installed_file_adds_recorded_versions_and_must_not_contradict_one() {
+    let (first, directory) = (TestConsortium::new(5), TempDir::new().unwrap());
+    let (_, second) = create_chain(&first);
+    open_history(&directory, &first.consortium).unwrap();
+    assert_eq!(*open_history(&directory, &second).unwrap().history.borrow(), second);
+
+    let (directory, rival) =
+        (TempDir::new().unwrap(), first.consortium.get_latest().create_successor(FIRST_EPOCH + 16));
+    for installed in [
+        &second,
+        &first.consortium,
+        &add_unrecorded_version(&first.consortium, rival.clone()).into(),
     ] {
-        let change = admission::Change {
-            is_installed: false,
-            conflicting_epoch: None,
-            known: &known,
-            extended: &extended,
-            changed_epoch,
-            current_epoch: first_epoch + current_offset,
-            next_ledger_epoch: first_epoch + ledger_offset,
-        };
-        let result = change.check_admission(&Party::Group(GroupId::A), source);
-        assert_eq!(result.is_ok(), expected, "ledger_offset={ledger_offset}: {result:?}");
+        assert_eq!(*open_history(&directory, installed).unwrap().history.borrow(), second);
     }
-}
-
-#[tokio::test]
-async fn version_that_governs_a_stored_entry_is_never_cancelled() {
-    let first_epoch = TestConsortium::FIRST_EPOCH;
-    let second = extend_history(&TestConsortium::new(5).consortium, 1, first_epoch + 1);
-    let data_directory = tempfile::tempdir().unwrap();
-    let host = SystemHost::open_directory(data_directory.path()).unwrap();
-    let party = Party::Member(TestConsortium::get_member_name(0));
-    let store = VersionStore::open_on_host(host.clone(), party, second.clone()).unwrap();
-    let ledger = Ledger::open_on_host(host, store.watch_consortium()).await.unwrap();
-    let signer = TestConsortium { consortium: Arc::new(second.clone()) };
-    for epoch in [first_epoch, first_epoch + 1] {
-        let outcome = Outcome::Published {
-            manifest: signer.create_manifest(epoch),
-            body_hash: Digest::default(),
-        };
-        ledger.append_entries(vec![signer.create_entry(ledger.get_head(), outcome)]).await.unwrap();
+    for installed in [first.record_version(rival), TestConsortium::new(6)] {
+        let error = open_history(&directory, &installed.consortium).err().unwrap();
+        assert!(error.to_string().contains("contradicts version"), "{error}");
     }
-
-    let cancelling = extend_history(&second, 1, first_epoch + 9);
-    store.offer_installed(&cancelling, &ledger).await;
-    assert_eq!(**store.watch_consortium().borrow(), second);
-    let restoring = extend_history(&cancelling, 2, first_epoch + 9);
-    store.offer_installed(&restoring, &ledger).await;
-    assert_eq!(**store.watch_consortium().borrow(), restoring);
-}
-
-#[test]
-fn cancelled_handover_keeps_earlier_signatures_valid_and_has_no_other_authority() {
-    let (first_epoch, party) = (TestConsortium::FIRST_EPOCH, Party::Group(GroupId::C));
-    let mut history = (*TestConsortium::new(5).consortium).clone();
-    let original_key = history.get_latest().groups.c.signing_key;
-    let successor_key = TestConsortium::get_rotated_key(&party);
-    let mut handover = history.get_latest().create_successor(first_epoch + 1000);
-    handover.replaced_group = Some(GroupId::C);
-    handover.groups.c.signing_key = successor_key.get_public_key();
-    handover.groups.c.authorities.push("the successor's authority".to_owned());
-    let mut signed = TestConsortium::sign_configuration(handover);
-    signed.signatures.as_mut().unwrap().c =
-        successor_key.sign_digest(signed.configuration.compute_hash());
-    history.append_version(signed).unwrap();
-
-    let replaced = extend_history(&history, 1, first_epoch + 10);
-    assert_eq!(
-        replaced.list_signing_keys(&party, first_epoch + 9),
-        history.list_signing_keys(&party, first_epoch + 9)
-    );
-    assert_eq!(replaced.list_signing_keys(&party, first_epoch + 10), [original_key]);
-    assert!(replaced.get_trust_set(0).authorities.is_empty());
 }

@@ -6,6 +6,7 @@ mod hashing;
 mod history;
 mod pool;
 mod proposal;
+mod tenure;
 mod timing;
 mod version1;
 mod version2;
@@ -21,13 +22,13 @@ use sodalis_sketch::{Layout, LayoutParameters};
 pub use approvals::{Approvals, ListApprovingMembers, Operator, ReportApprovals};
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
 use hashing::HASH_VERSION;
-pub(crate) use history::deduplicate_addresses;
-pub use history::{Consortium, SignedConfiguration};
+pub use history::{Consortium, SignedConfiguration, VersionRecord};
 pub use pool::{
     ListProposals, MAX_PROPOSAL_BYTES, MAX_PROPOSAL_COUNT, ProposalPool, SubmitProposal,
     merge_proposal, select_signed_proposal, select_valid_proposals,
 };
 pub use proposal::{Proposal, Signer};
+pub use tenure::Tenure;
 pub use timing::{ClockKind, Timing};
 
 use crate::ids::generate_random_bytes;
@@ -125,7 +126,7 @@ impl fmt::Debug for LayoutKey {
 pub enum ConfigurationError {
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),
-    #[error("format {0} is not supported; this release reads formats 1 and 2")]
+    #[error("format {0} is not supported; this release reads formats 1 to 3")]
     UnsupportedFormat(u32),
     #[error(
         "configuration version {0} has no signatures, so a later one must cancel it; if the nodes \
@@ -181,21 +182,6 @@ impl Configuration {
             replaced_group: None,
             ..self.clone()
         }
-    }
-
-    /// Returns whether `party` has a signing key, an authority or an address in its networks that
-    /// it lacks in `previous`.
-    pub fn has_new_keys(&self, party: &Party, previous: &Self) -> bool {
-        let known_authorities = previous.get_authorities(party);
-        self.find_signing_key(party)
-            .is_some_and(|key| Some(key) != previous.find_signing_key(party))
-            || self.get_authorities(party).iter().any(|pem| !known_authorities.contains(pem))
-            || matches!(*party, Party::Group(id) if self.has_new_addresses(id, previous))
-    }
-
-    fn has_new_addresses(&self, group: GroupId, previous: &Self) -> bool {
-        let known = IpNet::aggregate(&previous.groups[group].networks);
-        (self.groups[group].networks.iter()).any(|new| !known.iter().any(|old| old.contains(new)))
     }
 
     /// Returns the key with which `group` signs this version: its key in `base`, unless this

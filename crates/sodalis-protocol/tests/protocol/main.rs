@@ -1,6 +1,7 @@
 //! Tests of the public interface.
 
 mod agreement;
+mod checkpoints;
 mod configuration;
 mod epoch_rules;
 mod group;
@@ -12,4 +13,6 @@ mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;
+mod tenure;
 mod upgrade;
+mod version_recording;
