@@ -208,17 +208,26 @@ impl Follower {
         survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
         while next_epoch < end_epoch {
             let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
-            let mut versions = Vec::new();
-            if entries.first()?.epoch > next_epoch {
-                let history = self.ledger.storage.consortium.borrow().clone();
-                let records = history.get_versions().iter().filter_map(|it| it.find_entry());
-                versions.extend(records.filter(|entry| entry.epoch >= next_epoch));
+            let gap = next_epoch..entries.first()?.epoch;
+            let history = self.ledger.storage.consortium.borrow().clone();
+            let records = history.get_versions().iter().filter_map(|it| it.find_entry());
+            let versions = Vec::from_iter(records.filter(|entry| gap.contains(&entry.epoch)));
+            let upload = async |peer: &Peer, next_epoch| {
+                let request = RestoreResults {
+                    next_epoch,
+                    versions: versions.clone(),
+                    entries: entries.clone(),
+                };
+                let (client, bodies) = (&self.client, bodies.clone());
+                client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT).await.ok()
+            };
+            if !gap.is_empty() {
                 sleep(GAP_UPLOAD_DELAY).await;
             }
-            let request = RestoreResults { next_epoch, versions, entries };
-            let upload =
-                self.client.call_with_attachments(peer, &request, bodies, OLD_BODY_TIMEOUT);
-            let (new_end, _) = upload.await.ok().filter(|it| it.0 > next_epoch)?;
+            let (new_end, _) = upload(peer, next_epoch).await.filter(|it| it.0 > next_epoch)?;
+            // The other nodes would pass a gap only after a timeout.
+            let others = survey.list_ledger_ends().filter(|it| it.1 != peer && !gap.is_empty());
+            join_all(others.map(|(other_end, other)| upload(other, other_end))).await;
             tracing::warn!("the groups had lost the epochs from {next_epoch} until {new_end}");
             next_epoch = new_end;
         }

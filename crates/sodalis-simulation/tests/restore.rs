@@ -341,6 +341,11 @@ async fn prune_ledger(world: &World, backup: &Backup) -> Backup {
 
 #[test]
 fn two_restored_groups_get_the_results_that_only_the_gateways_retain() {
+    [false, true].into_iter().for_each(check_restore_beside_pruned_group);
+}
+
+/// Without `has_outage`, no epoch closes while the groups are down, so they need no checkpoint.
+fn check_restore_beside_pruned_group(has_outage: bool) {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(FIRST_EPOCH + 1).await;
@@ -357,9 +362,15 @@ fn two_restored_groups_get_the_results_that_only_the_gateways_retain() {
             back_up_ledger(node).keys().for_each(|path| disk.remove_file(path).unwrap());
             write_backup(node, &pruned_backup);
         }
+        if has_outage {
+            sleep(Duration::from_secs(30)).await;
+        }
         nodes.iter().for_each(Machine::start_process);
-        recover_ledger(&cluster).await;
-        sleep(Duration::from_secs(20)).await;
+        let deadline = sleep(Duration::from_secs(40));
+        if has_outage {
+            recover_ledger(&cluster).await;
+        }
+        deadline.await;
         check_refill(&cluster, &backup).await;
     });
 }
