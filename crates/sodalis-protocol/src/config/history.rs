@@ -49,10 +49,6 @@ impl SignedConfiguration {
         Self { signatures: Some(signatures), configuration, record: None }
     }
 
-    pub fn create_abandoned(configuration: Configuration) -> Self {
-        Self { signatures: None, configuration, record: None }
-    }
-
     /// Returns the entry that has recorded this version.
     pub fn find_entry(&self) -> Option<Entry> {
         let VersionRecord { earliest_epoch, operator_signatures, entry } = self.record.clone()?;
@@ -269,10 +265,6 @@ impl Consortium {
 
     fn is_recorded(&self, version: u32) -> bool {
         self.versions[version as usize - 1].record.is_some()
-    }
-
-    pub fn find_hash(&self, version: u32) -> Option<Digest> {
-        self.hashes.get((version as usize).checked_sub(1)?).copied()
     }
 
     pub fn find_version(&self, version: u32) -> Option<&Configuration> {
