@@ -1,0 +1,31 @@
+# jemalloc instead of mimalloc
+
+## Problem
+
+Resident memory [grew under faults](bug-memory-growth.md) although the live heap did not, and no setting of mimalloc had stopped that. A gateway that listed a million hosts also peaked at 1.8 GiB before its list was full, which leaves no room for the firewall's sets in 2 GiB.
+
+## Options
+
+The first column is from `resident-memory-grows.py`, which pauses nodes and gateways for two minutes. The second is from the botnet benchmark with 1M bots, at its 42nd epoch. Each figure is from one run.
+
+| Allocator | A node's MiB, before and after the faults | The gateway's MiB, resident and peak |
+| --- | --- | --- |
+| mimalloc, which keeps freed pages for four hours | 179, 256 | 1,643 and 1,823 at epoch 36 |
+| The same, but blocks of 40 MiB or more go to the system's allocator, and a selection copies no list | | 1,645 and 1,862 at epoch 44 |
+| jemalloc with its defaults | 139, 137 | 1,204 and 1,692 |
+| **jemalloc with one arena, huge pages and a decay of 60 s, and a selection copies no list** | TUNED | 1,299 and 1,448 |
+
+A heap profile showed that a few vectors of 100 to 320 MiB are most of the live heap: the pending address history, the list, and a copy of the list from which an output selected its strongest entries. We guessed that retaining such blocks caused the waste, and wrote the second option. It gained nothing. Where mimalloc's surplus lies was not found.
+
+jemalloc's default returns a freed page within 10 s, which is just before the next epoch needs it. Several arenas would also defeat the gateway's [reserve](gateway-memory.md), which one thread writes for the others. Those options were chosen by reasoning, and not measured one by one.
+
+## Cost
+
+These are three alternating runs of `sodalis benchmark --members 40 --epochs 6 --seed 28001 --groups 4` on 32 cores. All results were exact, with all members.
+
+| | mimalloc | jemalloc |
+| --- | --- | --- |
+| Close to result, p99, ms | 685, 671, 847 | 733, 909, 731 |
+| A group's CPU-seconds in an epoch | 2.94, 2.89, 3.37 | 3.13, 3.58, 3.18 |
+
+So jemalloc costs about 7% of both. Flat memory decided it. The build also needs `make`. The examples that time single crates still use mimalloc.
