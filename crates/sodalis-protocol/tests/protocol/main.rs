@@ -15,3 +15,4 @@ mod sealing;
 mod stored_formats;
 mod tenure;
 mod upgrade;
+mod version_recording;
