@@ -1,5 +1,6 @@
 //! The agreement among the groups, on real nodes, with a faulty group or restarts from old disks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,13 +10,13 @@ use sodalis_net::Message;
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet};
 use sodalis_protocol::liveness::{GroupReport, Turn};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{GroupId, GroupSet, Party, PerGroup};
 use sodalis_simulation::cluster::false_claims::Claim;
 use sodalis_simulation::cluster::faulty_group::{Misbehavior, run_misbehaviors};
 use sodalis_simulation::cluster::scenarios::start_cluster;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
-use sodalis_simulation::world::{Envelope, alter_body, run_simulation};
+use sodalis_simulation::world::{Envelope, Process, alter_body, run_simulation};
 
 fn check_misbehaviors(groups: GroupSet, combinations: &[&[Misbehavior]]) {
     combinations.par_iter().enumerate().for_each(|(seed, misbehaviors)| {
@@ -147,6 +148,34 @@ fn group_that_makes_two_others_take_themselves_for_the_spare_fails_no_epoch() {
             });
         }
     });
+}
+
+/// Each invented voter has a machine that accepts connections.
+#[test]
+fn group_that_claims_hundreds_of_voters_causes_bounded_traffic() {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let mut voters = create_roster(250, &[]).nodes;
+        for node in &mut voters {
+            node.is_voter = true;
+            let program = async |it: Arc<Process>| it.serve_requests(it.create_router());
+            world.add_machine(Party::Group(GroupId::D), node.name.clone(), program).start_process();
+        }
+        world.set_interceptor(move |envelope, message| {
+            if envelope.sender.identity.party == Party::Group(GroupId::D)
+                && (envelope.method, envelope.is_response) == (StatementSet::METHOD, false)
+            {
+                alter_body(message, |set: &mut StatementSet| {
+                    Arc::make_mut(&mut set.roster).nodes.extend_from_slice(&voters)
+                });
+            }
+            Duration::ZERO
+        });
+        let first_epoch = TestConsortium::FIRST_EPOCH;
+        cluster.check_promises(first_epoch..first_epoch + 2).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
 
 #[test]

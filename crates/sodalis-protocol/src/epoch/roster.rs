@@ -10,6 +10,9 @@ use crate::{Epoch, Name, is_network_address};
 
 /// The largest supported group.
 pub const MAX_NODE_COUNT: usize = sodalis_base::MAX_NODE_COUNT;
+/// A group has up to 7 voters, and both the old and the new ones while they change. The other groups
+/// send every statement and probe to each of them.
+const MAX_VOTER_COUNT: usize = 14;
 /// The most entries of [`Roster::weights`].
 pub(super) const MAX_WEIGHT_CHANGE_COUNT: usize = 4;
 /// The low bits of a generation, which hold Unix milliseconds.
@@ -136,6 +139,7 @@ impl Roster {
     /// are safe to log.
     pub fn is_well_formed(&self) -> bool {
         self.nodes.len() <= MAX_NODE_COUNT
+            && self.nodes.iter().filter(|node| node.is_voter).count() <= MAX_VOTER_COUNT
             && self.weights.len() <= MAX_WEIGHT_CHANGE_COUNT
             && self.weights.values().all(|weights| weights.len() <= MAX_NODE_COUNT)
             && self.nodes.iter().all(|node| is_network_address(&node.address))

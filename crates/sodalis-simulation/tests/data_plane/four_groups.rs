@@ -171,6 +171,46 @@ fn primary_that_withholds_its_messages_or_restarts_its_attempts_only_delays_the_
     });
 }
 
+/// Group b abandons each attempt once it has seen the gates and proofs. A key or mask that two attempts
+/// had in common would repeat a block, because their inputs are equal.
+#[test]
+fn repeated_attempts_and_triples_share_no_masked_block() {
+    run_four_group_test(0, async |cluster| {
+        let attempts_by_block = Arc::new(Mutex::new(BTreeMap::<[u8; 16], BTreeSet<_>>::new()));
+        let recorded = attempts_by_block.clone();
+        cluster.set_interceptor(move |machine, method, request| {
+            let Some(delivery) = decode_delivery(method, request) else { return Ok(()) };
+            for payload in &request.attachments {
+                let public_length = match MessageKind::parse_header(payload).unwrap() {
+                    MessageKind::Opening if get_group(machine) == B => {
+                        return Err(CallError::from_unavailability("restart"));
+                    }
+                    // These follow from the manifest, the result and the recipient's own components.
+                    MessageKind::Announcement
+                    | MessageKind::Opening
+                    | MessageKind::OpeningDigest => continue,
+                    MessageKind::Setup => 1 + 32,
+                    _ => 1,
+                };
+                for block in payload[public_length..].as_chunks().0 {
+                    let attempt = (delivery.session_id, delivery.attempt_id);
+                    recorded.lock().entry(*block).or_default().insert(attempt);
+                }
+            }
+            Ok(())
+        });
+        expect_takeover(&cluster, B, MAX_TAKEOVER_DURATION).await;
+        let attempts_by_block = attempts_by_block.lock();
+        assert!(attempts_by_block.values().all(|attempts| attempts.len() == 1));
+        let attempts = BTreeSet::from_iter(attempts_by_block.values().flatten());
+        let count_attempts = |triple| {
+            attempts.iter().filter(|(it, _)| (it.triple, it.shard_id.shard) == (triple, 0)).count()
+        };
+        assert!(count_attempts(Triple::ABC) > 2);
+        assert!(GroupSet::FOUR.list_triples().all(|triple| count_attempts(triple) > 0));
+    });
+}
+
 #[test]
 fn primary_that_sends_each_message_just_in_time_only_delays_the_result() {
     run_four_group_test(0, async |cluster| {

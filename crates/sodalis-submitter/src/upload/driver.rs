@@ -24,7 +24,8 @@ use super::state::{Action, GroupUpload};
 use super::{UploadProgress, Uploader};
 
 /// Keeps a faulty group that answers every poll at once from occupying this gateway.
-const MAX_POLLS_PER_SECOND: f64 = 10.0;
+const MAX_POLLS_PER_SECOND: f64 = 5.0;
+const POLL_BURST_COUNT: f64 = 10.0;
 const FAILURE_COUNT_FOR_WARNING: u32 = 3;
 
 /// What the gateway hands to an upload.
@@ -79,7 +80,7 @@ impl UploadDriver {
             state,
             shards: BTreeMap::new(),
             header: None,
-            poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, MAX_POLLS_PER_SECOND),
+            poll_limiter: RateLimiter::new(MAX_POLLS_PER_SECOND, POLL_BURST_COUNT),
             primaries,
             sends_shares: primaries.contains(group),
             certificate: None,
@@ -284,8 +285,7 @@ impl UploadDriver {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
             Ok(SubmitResponse::Pending { missing_shards, roster, acceptance, is_certified }) => {
-                let has_news =
-                    acceptance.is_some() || roster.is_some() || !missing_shards.is_empty();
+                let has_news = acceptance.is_some() && !self.has_acceptance() || roster.is_some();
                 if let Some(acceptance) = acceptance {
                     let consortium = &self.uploader.consortium;
                     self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
