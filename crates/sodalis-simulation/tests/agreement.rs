@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::DeliverMessages;
@@ -16,6 +17,7 @@ use sodalis_simulation::cluster::false_claims::Claim;
 use sodalis_simulation::cluster::faulty_group::{Misbehavior, run_misbehaviors};
 use sodalis_simulation::cluster::scenarios::start_cluster;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
+use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Envelope, Process, alter_body, run_simulation};
 
 fn check_misbehaviors(groups: GroupSet, combinations: &[&[Misbehavior]]) {
@@ -111,6 +113,36 @@ fn fenced_groups_publish_the_manifest_that_was_decided_before_their_restart() {
         });
         assert_eq!(report.violations, [""; 0], "groups {groups}");
     });
+}
+
+/// Two groups vote for the result, and the epoch stays open until the third returns after 45 s.
+#[test]
+fn shares_that_have_expired_do_not_count_as_lost() {
+    let report = run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(
+            &world,
+            ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST },
+        );
+        let (epoch, voters) = (TestConsortium::FIRST_EPOCH, &cluster.nodes.b[..3]);
+        world.set_interceptor(|envelope, _| {
+            let is_report = envelope.method == "evaluation.report.v1";
+            Duration::from_secs(u64::from(
+                is_report && envelope.sender.identity.party == Party::Group(GroupId::B),
+            ))
+        });
+        let has_voted = || {
+            let state = cluster.find_node(&cluster.nodes.a[0]).map(|node| node.get_state());
+            state.is_some_and(|it| {
+                it.get_open_epochs().get(&epoch).is_some_and(|it| it.vote.is_some())
+            })
+        };
+        world.wait_until(Duration::from_secs(15), has_voted).await.unwrap();
+        let duration = Duration::from_secs(45);
+        join_all(voters.iter().map(|voter| Fault::PowerLoss.inject_into(voter, duration))).await;
+        let next_epoch = cluster.get_current_epoch() + 1;
+        cluster.check_promises(next_epoch..next_epoch + 1).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
 
 /// Expects three complete epochs from four groups, while `alter_message` sees the messages between them.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::ready;
@@ -90,7 +91,13 @@ impl ShardEvaluator {
         match evaluation.store.load_inputs(&self.shares, &manifest, shard).await {
             Ok(inputs) => _ = self.inputs.set((manifest.compute_hash(), inputs)),
             Err(error) => {
-                return self.vote_to_abort(evaluation, AbortReason::LostShares, &error.to_string());
+                // Nodes and gateways delete their shares after the vote deadline.
+                let timing = context.get_consortium().get_configuration(epoch).timing;
+                let is_overdue = (context.compute_time_since_close(epoch))
+                    .is_ok_and(|elapsed| elapsed >= Duration::from_millis(timing.vote_deadline_ms));
+                let reason =
+                    if is_overdue { AbortReason::Timeout } else { AbortReason::LostShares };
+                return self.vote_to_abort(evaluation, reason, &error.to_string());
             }
         }
         timer.finish_stage("load");
