@@ -10,6 +10,7 @@ use sodalis_sketch::{Activity, Findings, FindingsFormat, InvalidShard, Source};
 
 use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
 use crate::config::Proposal;
+use crate::recovery::CheckpointProof;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
 
 /// One epoch's result. Every field is covered by the signatures or follows from one that is.
@@ -50,6 +51,8 @@ pub struct EpochResult {
     pub signatures: BTreeMap<GroupId, Signature>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub votes: Vec<Signed<Vote>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<CheckpointProof>,
 }
 
 /// Names a version without its contents, because `layout_key` is secret from outsiders.
@@ -147,6 +150,7 @@ impl EpochResult {
             hash: entry.hash,
             signatures: entry.signatures.clone(),
             votes: entry.votes.clone(),
+            checkpoint: entry.checkpoint.clone(),
         }
     }
 
@@ -231,9 +235,10 @@ impl EpochResult {
             Status::Failed if manifest.contributors.is_empty() => Outcome::Failed,
             Status::Failed => return Err("a failed result cannot have contributors".into()),
         };
-        let Self { epoch, previous_hash, hash, signatures, votes, .. } = self;
+        let Self { epoch, previous_hash, hash, signatures, votes, checkpoint, .. } = self;
         let proposal = self.recorded_version.map(|it| it.find_proposal(consortium)).transpose()?;
-        let entry = Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes };
+        let entry =
+            Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint };
         if entry.get_failure_reason() != self.reason {
             return Err("reason does not follow from the attached votes".into());
         }
