@@ -69,4 +69,17 @@ A gateway now waits out a poll that brings nothing new, which gave 280% and 288%
 
 With 40 members on three nodes a group, each of the 12 misbehaviors ran once, for four epochs. No epoch failed or lacked a healthy member, and 11 runs had every result within 7.8 s.
 A group that delays each gate message by 1.9 s caused a result after 10.02 s, and made group a send 433% of a healthy epoch's bytes, where the simulation allows 400%.
-So `faulty_one_of_four_groups_fails_no_epoch_of_40_members` fails for that case. This is open. Gates were 256 of the 597 MB, and the rest was not analysed.
+Gates were 256 of the 597 MB. Two transfers were redundant: durable copies sent each shard to the standby again, and the spare fetched each explicit component from both of its holders.
+Each holder is now asked first for a different half. With both changes, which were not measured apart, that case takes 9.3 s and stays within the bound.
+
+The group now also falsifies its reports, rosters, acceptances and receipts, and demands every shard again. Each recipient gets other claims, which change as often as every millisecond.
+No epoch failed or lacked a healthy member in 400 seeds, or with 40 members. Writing these cases showed two ways to cause traffic. Polls that were answered at once with a demand
+took a gateway to 390% of its calls, and a roster could name 256 voters, each of which got every statement and probe. A demand no longer shortens the wait for the next poll, and a roster has at most 14 voters.
+
+## Two differences from 0.3.0 with three groups
+
+- **Receipts while one group is down** were lost, because receipts followed the decided manifest. They are back, under [a rule of their own](../docs/internals/agreement.md#the-manifest).
+  The seal alone would not justify one: a faulty group could help a member to certify two submissions, collect three receipts for one, and seal the other.
+- **Two groups that restart before a manifest fail that epoch, even with intact disks.** This stays. Release 0.3.0 published such an epoch if it included every member that might have been acknowledged.
+  But two groups with old disks may have forgotten a smaller manifest, whose result a faulty third group has seen, and the difference would expose a member. The model check finds that second manifest
+  when the fence is removed. Nothing on a disk shows that it is current, and the only other witness is the group that may be faulty. The epochs that close within 3 s after the restart now fail too, which covers the error of the clocks.

@@ -58,3 +58,34 @@ Reporting a failed check at once, instead of waiting for the idle timeout, gains
 | The leader's delay report | 6 |
 | The upload to the spare | 4 |
 | Checking each fetched component by itself | None: the check of the whole shard refuses it, and a later round succeeded |
+
+## Takeover
+
+These are virtual times from the close, with 15 members on three nodes a group (`--test fault_latency four_groups`). The next epoch takes 1.1 s in each case.
+
+| A primary | Time |
+| --- | ---: |
+| Is killed during the uploads, and returns after 0.7 s | 1.7 s |
+| Is killed during the evaluation | 2.2 s |
+| Is paused during the uploads | 2.4 s |
+| Is cut off just before the result | 2.8 s |
+
+Two causes of slower takeovers were found on real processes, and are fixed.
+
+- A gateway decided at the start of an upload whether the spare needed it, so an upload in the late slot ignored a primary that had fallen silent meanwhile. Every upload now follows the groups' reachability.
+- A primary that returned within a second stopped the triple without it, but did not evaluate either. Only the delay reports ended that, after about 7 s. The triple now continues for every epoch that had closed during the silence.
+
+## 400 members on three nodes a group
+
+The simulation withheld every such epoch. That was no regression: its links have 580 Mbit/s, at which the uploads and their copies alone take 10 s.
+Release 0.3.0, whose upload is a tenth smaller, published its first epoch after 17.8 s without all members, and also reached the 10 s limit of the seal in the second.
+
+| Links, with four groups | Close to result |
+| --- | --- |
+| 2 Gbit/s, as the sizing guide asks | 4.2 s, with all members |
+| 1 Gbit/s, at first | None within 16 s |
+| 1 Gbit/s, now | 8.8 s, without 39 members |
+
+At 1 Gbit/s, each group demoted its busiest node, whose probes waited behind the shares. The moved shards then looked like a stall, which started all triples.
+A node now keeps its previous link result if shares have passed the link at an acceptable rate during the probe.
+The time that its gates need at 1 Gbit/s also counts as busy time. That second rule is for outbreaks, and no measured case needed it.
