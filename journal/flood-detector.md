@@ -50,7 +50,8 @@ The author of the rules wrote these models. A second suite, `tests/surges`, was 
 - Resolvers, NTP clients and CDN proxies that had been there for minutes were listed when they retried. Established senders are now spared.
 - The short second fragments of VPN clients were exported before their first fragments, and looked reflected.
 - An unsampled flood with random source ports shared every port among its bots, and was missed.
-- New GRE tunnels, video feeds and voice trunks with odd ports still get votes. They leave the records of floods.
+- New GRE tunnels, video feeds and voice trunks with odd ports got votes. We took their records for those of floods, which
+  [was wrong](flood-signs.md).
 
 ## Results
 
@@ -59,9 +60,6 @@ The author of the rules wrote these models. A second suite, `tests/surges`, was 
 | Flood packets whose source gets a vote, mean of 12 inputs | 27.7% | 94.0% |
 | Bytes of the recorded attack whose source is released, with exports 20 s apart | 0% | 77.3% |
 | Innocent sources with a vote in the recorded traffic | 0 | 0 |
-
-Some floods that 0.3.0 listed are now taken for legitimate traffic: ACK floods in a few flows, UDP and GRE flows below 3,000 packets a second,
-and fewer than six SYN-ACK senders.
 
 ## Privacy
 

@@ -191,6 +191,12 @@ impl<T: Copy + Ord + Into<u128>> RangeSet<T> {
     }
 }
 
+impl<T: Integer + TryFrom<u64>> RangeSet<T> {
+    pub fn contains_host(&self, host: u64) -> bool {
+        T::try_from(host).is_ok_and(|host| self.contains_value(host))
+    }
+}
+
 /// Returns the private, special-purpose and non-unicast prefixes of both families.
 pub fn list_reserved_prefixes() -> impl Iterator<Item = IpNet> {
     let texts = Ipv4::RESERVED_PREFIXES.iter().chain(Ipv6::RESERVED_PREFIXES);

@@ -140,12 +140,8 @@ impl Detector {
     pub fn save_window(&mut self) -> SavedWindow {
         self.finish_close();
         let (ipv4, ipv6) = (self.ipv4.save_window(), self.ipv6.save_window());
-        SavedWindow {
-            epoch_seconds: self.rules.epoch_seconds,
-            ipv4,
-            ipv6,
-            floods: Some(self.floods.save_state(&self.rules)),
-        }
+        let floods = Some(self.floods.save_state(&self.rules));
+        SavedWindow { epoch_seconds: self.rules.epoch_seconds, ipv4, ipv6, floods }
     }
 
     /// Replaces the window, and keeps the counts of the open epoch.

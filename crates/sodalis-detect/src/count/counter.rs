@@ -131,31 +131,35 @@ impl<Host, Address> Observation<Host, Address> {
     }
 }
 
+/// `record` arrived `arrival_millis` after the start of its epoch.
 #[inline(always)]
 fn create_observation<F: AddressFamily>(
     record: &FlowRecord,
     (source, destination): (F::Address, F::Address),
-    class: u8,
+    (class, purpose): (u8, Purpose),
+    arrival_millis: u32,
 ) -> FamilyObservation<F> {
-    let (protocol_code, port) = match record.get_ports() {
-        Some((_, port)) => (if record.protocol == Some(TCP) { TCP_CODE } else { UDP_CODE }, port),
-        None => (if record.is_icmp() { ICMP_CODE } else { 0 }, 0),
+    let (protocol_code, (source_port, port)) = match record.get_ports() {
+        Some(ports) => (if record.protocol == Some(TCP) { TCP_CODE } else { UDP_CODE }, ports),
+        None => (if record.is_icmp() { ICMP_CODE } else { 0 }, (0, 0)),
     };
-    let packet_bytes = get_packet_bytes(record);
-    let equal_bytes = count_packets(record).wrapping_mul(packet_bytes.into());
+    let (packets, packet_bytes) = (count_packets(record), get_packet_bytes(record));
+    let has_mixed_lengths = record.bytes.unwrap_or(0) != packets.wrapping_mul(packet_bytes.into());
+    let end_millis = i64::from(arrival_millis) - i64::from(record.age_millis);
+    let end_deciseconds = end_millis.div_euclid(MILLIS_PER_DECISECOND);
     Observation {
-        end_deciseconds: 0,
-        packet_bytes,
-        source_port: record.get_ports().map_or(0, |ports| ports.0),
-        purpose_index: u8::from(record.bytes.unwrap_or(0) != equal_bytes) * HAS_MIXED_LENGTHS,
         host: F::get_host(source),
         destination,
-        sampled_packets: count_packets(record).try_into().unwrap_or(u32::MAX),
+        sampled_packets: packets.try_into().unwrap_or(u32::MAX),
         sampling_interval: record.sampling_interval.map_or(1, u32::from),
         duration_millis: record.duration_millis.unwrap_or(UNKNOWN_DURATION),
+        end_deciseconds: end_deciseconds.clamp(i16::MIN.into(), i16::MAX.into()) as i16,
+        packet_bytes,
+        source_port,
         port,
         protocol_code,
-        class,
+        class: class | (u8::from(record.predates_exporter) * PREDATES_EXPORTER),
+        purpose_index: purpose as u8 | (u8::from(has_mixed_lengths) * HAS_MIXED_LENGTHS),
     }
 }
 
@@ -201,28 +205,9 @@ impl<F: AddressFamily> FamilyCounts<F> {
             + size_of_val(&*self.contacts)
     }
 
-    /// Adds the `observation` of `record`, which arrived `arrival_millis` after the start of its epoch.
-    #[inline(always)]
-    fn add_observation(
-        &mut self,
-        observation: FamilyObservation<F>,
-        purpose: Purpose,
-        record: &FlowRecord,
-        arrival_millis: u32,
-    ) {
-        let end_millis = i64::from(arrival_millis) - i64::from(record.age_millis);
-        let end_deciseconds = end_millis.div_euclid(MILLIS_PER_DECISECOND);
-        self.observations.push(Observation {
-            end_deciseconds: end_deciseconds.clamp(i16::MIN.into(), i16::MAX.into()) as i16,
-            purpose_index: observation.purpose_index | purpose as u8,
-            class: observation.class | (u8::from(record.predates_exporter) * PREDATES_EXPORTER),
-            ..observation
-        });
-    }
-
     #[inline(always)]
     fn add_server(&mut self, source: F::Address) {
-        self.add_established_host(source);
+        self.established_hosts.push(Unaligned(F::get_host(source)));
         self.contacts.push(Unaligned(hash_server(F::get_host(source).into())));
     }
 
@@ -238,11 +223,6 @@ impl<F: AddressFamily> FamilyCounts<F> {
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
-    }
-
-    #[inline(always)]
-    fn add_established_host(&mut self, source: F::Address) {
-        self.established_hosts.push(Unaligned(F::get_host(source)));
     }
 }
 
@@ -429,13 +409,8 @@ impl Counter {
         let (ipv4, ipv6) = (self.counts.ipv4.take_counts(), self.counts.ipv6.take_counts());
         let anomalies = mem::take(&mut self.counts.anomalies);
         let feed_runs = mem::take(&mut self.counts.feed_runs);
-        Counts {
-            ipv4,
-            ipv6,
-            feed_runs,
-            anomalies,
-            has_records: mem::take(&mut self.counts.has_records),
-        }
+        let has_records = mem::take(&mut self.counts.has_records);
+        Counts { ipv4, ipv6, feed_runs, anomalies, has_records }
     }
 }
 
@@ -512,16 +487,17 @@ impl<F: AddressFamily> Space<F> {
         else {
             return;
         };
+        let addresses = (source, destination);
         // A shortcut for the records of an outbreak and of most spoofed floods.
         if is_syn(record)
             && let Some(space) = self.find_syn_space(destination)
         {
             if space != IS_UNUSED {
-                counts.connections.add_record(record, (source, destination));
+                counts.connections.add_record(record, addresses);
             }
-            let class = Vector::Syn as u8 | IS_PROBE | space;
-            let observation = create_observation::<F>(record, (source, destination), class);
-            return counts.add_observation(observation, Purpose::Control, record, arrival_millis);
+            let class = (Vector::Syn as u8 | IS_PROBE | space, Purpose::Control);
+            let observation = create_observation::<F>(record, addresses, class, arrival_millis);
+            return counts.observations.push(observation);
         }
         if !self.all.contains_value(destination) {
             self.add_contact(record, counts);
@@ -532,15 +508,13 @@ impl<F: AddressFamily> Space<F> {
 
         let is_established = is_established(record) && !record.is_later_fragment;
         if is_established {
-            counts.add_established_host(source);
-        }
-        if record.protocol == Some(TCP)
-            && !record.is_later_fragment
-            && (is_established || !self.unused.contains_value(destination))
-        {
-            counts.connections.add_record(record, (source, destination));
+            counts.established_hosts.push(Unaligned(F::get_host(source)));
         }
         let is_unused = self.unused.contains_value(destination);
+        let is_segment = record.protocol == Some(TCP) && !record.is_later_fragment;
+        if is_established || (is_segment && !is_unused) {
+            counts.connections.add_record(record, addresses);
+        }
         let is_unused_space_probe = is_unused && is_probe(record);
         let flood_class = classify_record(record);
         let stride = match (flood_class, count_packets(record)) {
@@ -566,10 +540,10 @@ impl<F: AddressFamily> Space<F> {
             class |= IS_PROBE;
         }
         if class & !IS_UNUSED != VECTOR_INDEX_MASK {
-            let mut observation = create_observation::<F>(record, (source, destination), class);
+            let class = (class, flood_class.map_or(Purpose::Connection, |(_, purpose)| purpose));
+            let mut observation = create_observation::<F>(record, addresses, class, arrival_millis);
             observation.sampling_interval = observation.sampling_interval.saturating_mul(stride);
-            let purpose = flood_class.map_or(Purpose::Connection, |(_, purpose)| purpose);
-            counts.add_observation(observation, purpose, record, arrival_millis);
+            counts.observations.push(observation);
         }
     }
 }

@@ -35,12 +35,8 @@ impl LargeSurges {
                 && surge.excess.get_fraction_of(surge.threshold) >= 1.0
         };
         // The traffic of legitimate senders, and of all that stand out from noise.
-        let mut parts: HashMap<TrafficKey, [Buckets; 2]> = surges
-            .by_key
-            .iter()
-            .filter(is_large)
-            .map(|(&key, _)| (key, Default::default()))
-            .collect();
+        let large_keys = surges.by_key.iter().filter(is_large).map(|(&key, _)| key);
+        let mut parts = HashMap::from_iter(large_keys.map(|key| (key, <[Buckets; 2]>::default())));
         for Senders { senders, rows, real_traffic, .. } in partitions {
             for (key, buckets) in real_traffic {
                 parts.entry(*key).and_modify(|[_, real]| real.merge_buckets(buckets));
@@ -131,13 +127,11 @@ impl Alerts {
                 output.report.activity.spoofed_floods.insert_flag(alert.vector);
             }
         }
-        output.evidence.flooded_destinations.extend(packets.into_iter().map(
-            |((prefix, vector), packets)| FloodedDestination {
-                prefix,
-                vector,
-                packets_per_second: (packets / epoch_seconds as f32).ceil() as u64,
-            },
-        ));
+        let floods = &mut output.evidence.flooded_destinations;
+        for ((prefix, vector), packets) in packets {
+            let packets_per_second = (packets / epoch_seconds as f32).ceil() as u64;
+            floods.push(FloodedDestination { prefix, vector, packets_per_second });
+        }
     }
 }
 

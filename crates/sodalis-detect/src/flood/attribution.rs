@@ -71,12 +71,8 @@ impl Scope {
         }
     }
 
-    fn find_surge<F: AddressFamily>(
-        self,
-        row: &FloodRow<F>,
-        context: &EpochContext<F>,
-    ) -> Option<Surge> {
-        context.surges.by_key.get(&self.get_key(row)).copied()
+    fn find_surge<F: AddressFamily>(self, row: &FloodRow<F>, surges: &Surges) -> Option<Surge> {
+        surges.by_key.get(&self.get_key(row)).copied()
     }
 }
 
@@ -86,7 +82,7 @@ type GroupKey = (u128, Vector, Shape);
 #[derive(Default)]
 struct Suspects {
     count: u32,
-    /// Without the slow ones. The hosts of one source count once where a provider's servers would be suspects.
+    /// Without the slow ones. The hosts of one source count once, because they may be one provider's servers.
     independent_count: u32,
     last_source: Option<u64>,
     /// The sum of [`Suspicion::proof`].
@@ -208,7 +204,7 @@ fn judge_senders<F: AddressFamily>(
                 }
                 Verdict::Innocent(shape) => cast_doubt(vector, shape),
                 Verdict::Suspect(shape, suspicion) => {
-                    let surge = scope.find_surge(&rows[0], context);
+                    let surge = scope.find_surge(&rows[0], context.surges);
                     let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
                     let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
                     if is_trusted || (is_initial && !shape.is_unambiguous()) {
@@ -223,10 +219,8 @@ fn judge_senders<F: AddressFamily>(
                     };
                     add_suspect(shape, suspicion);
                     if suspicion.is_other_stream {
-                        add_suspect(
-                            Shape::OtherStream,
-                            Suspicion { is_certain: false, ..suspicion },
-                        );
+                        let suspicion = Suspicion { is_certain: false, ..suspicion };
+                        add_suspect(Shape::OtherStream, suspicion);
                     }
                 }
             }
@@ -288,9 +282,8 @@ fn add_load<F: AddressFamily>(
 ) {
     let min_load = shape.get_requirements(rows[0].vector).min_load;
     for row in rows {
-        let Some(Surge { threshold, initial_packets, .. }) = scope.find_surge(row, context) else {
-            continue;
-        };
+        let Some(surge) = scope.find_surge(row, context.surges) else { continue };
+        let Surge { threshold, initial_packets, .. } = surge;
         let required = match scope {
             _ if initial_packets.is_some() => Volume { bytes: f32::INFINITY, ..threshold },
             // Scanners send much to unused space.

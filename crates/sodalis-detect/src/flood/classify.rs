@@ -75,10 +75,8 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
     if record.is_fragment() && !record.is_icmp() {
         // A tunnel's packets exceed the MTU only by its header.
         let is_short = (1..MIN_AMPLIFIED_BYTES).contains(&get_packet_bytes(record));
-        return Some((
-            Vector::Fragment,
-            if is_short { Purpose::Datagram } else { Purpose::Amplified },
-        ));
+        let purpose = if is_short { Purpose::Datagram } else { Purpose::Amplified };
+        return Some((Vector::Fragment, purpose));
     }
     Some(match (record.protocol?, record.get_icmp_type()) {
         (TCP, _) => classify_tcp(record, record.get_ports()?),

@@ -319,14 +319,9 @@ impl Destinations {
             if max_excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
                 continue;
             }
-            let surge = Surge {
-                excess,
-                threshold,
-                noise_factor,
-                initial_packets,
-                trusts_warm_up: initial_packets.is_none()
-                    && warm_up.is_none_or(|warm_up| warm_up.added.is_some()),
-            };
+            let is_rejected = warm_up.is_some_and(|warm_up| warm_up.added.is_none());
+            let trusts_warm_up = initial_packets.is_none() && !is_rejected;
+            let surge = Surge { excess, threshold, noise_factor, initial_packets, trusts_warm_up };
             surges.by_key.insert(key, surge);
             match destination {
                 Destination::Address(index, _) => {
@@ -390,11 +385,8 @@ impl Destinations {
             if rules.has_baselines() && traffic.rise_limit.is_none() {
                 let rise_weight =
                     if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };
-                traffic.usual_arrivals.learn_arrivals(
-                    &traffic.buckets,
-                    rise_weight,
-                    weight * MAX_FALL,
-                );
+                let Traffic { usual_arrivals, buckets, .. } = traffic;
+                usual_arrivals.learn_arrivals(buckets, rise_weight, weight * MAX_FALL);
             }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();

@@ -2,7 +2,7 @@
 
 use foldhash::HashSet;
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{Family, Level, Parallelism, Prefix};
+use sodalis_sketch::{Family, Parallelism, Prefix};
 
 use super::classify::Purpose;
 use super::contacts::Contacts;
@@ -34,13 +34,6 @@ pub struct EpochContext<'a, F: AddressFamily> {
     pub parallelism: Parallelism,
 }
 
-impl<F: AddressFamily> EpochContext<'_, F> {
-    /// Returns whether `host` is reserved or allowlisted.
-    pub fn is_excluded(&self, host: u64) -> bool {
-        F::Host::try_from(host).is_ok_and(|host| self.excluded_hosts.contains_value(host))
-    }
-}
-
 #[derive(Default)]
 pub struct Partition<F: AddressFamily> {
     pub table: FloodTable<F>,
@@ -53,25 +46,21 @@ pub struct Partition<F: AddressFamily> {
 impl<F: AddressFamily> Partition<F> {
     /// Learns the usual rates of the closed epoch's senders.
     pub fn learn_rates(&mut self, context: LearningContext) {
-        let host_level =
-            if F::FAMILY == Family::Ipv4 { Level::V4Slash32 } else { Level::V6Slash64 };
+        let [.., host_level] = *F::FAMILY.get_levels() else { return };
         let learn_rate = |rates: &mut UsualRates, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
             // Most hosts with a single sample never return. Only a server's are worth an entry, because
             // two of them could make it a reflector; and those of DNS and NTP clients, whose retries look
             // like a flood.
-            let needs_entry = |row: &FloodRow<F>| {
-                matches!(
-                    (row.purpose, row.port),
-                    (Purpose::Amplified | Purpose::Answer, _) | (Purpose::Datagram, 53 | 123)
-                )
+            let needs_entry = |row: &FloodRow<F>| match row.purpose {
+                Purpose::Datagram => matches!(row.port, 53 | 123),
+                purpose => matches!(purpose, Purpose::Amplified | Purpose::Answer),
             };
-            if rows.clone().map(|row| row.samples).sum::<f32>() < 2.0
-                && !rows.clone().any(needs_entry)
-            {
-                return;
+            let samples: f32 = rows.clone().map(|row| row.samples).sum();
+            if samples >= 2.0 || rows.clone().any(needs_entry) {
+                let has_vote = self.held_votes.contains_prefix(prefix);
+                rates.learn_rows(prefix.index, rows, has_vote, context);
             }
-            rates.learn_rows(prefix.index, rows, self.held_votes.contains_prefix(prefix), context);
         };
         for rows in split_by_prefix(self.table.sort_rows(), 2 * F::LEVEL_BITS) {
             for rows in split_by_prefix(rows, 0) {

@@ -37,47 +37,42 @@ pub fn vote_on_rows<F: AddressFamily>(
     spoofed: FlagSet<Vector>,
     context: &EpochContext<F>,
 ) -> NewVotes {
-    let EpochContext { rules, surges, .. } = context;
+    let EpochContext { rules, surges, excluded_hosts, .. } = context;
     let min_samples = rules.get_direct_min_samples();
     let is_counted = |row: &&FloodRow<F>| {
-        surges.by_key.contains_key(&row.get_key()) && !context.is_excluded(row.get_host())
+        surges.by_key.contains_key(&row.get_key()) && !excluded_hosts.contains_host(row.get_host())
     };
     let mut votes = NewVotes::default();
     for vector in FlagSet::from_iter(rows.iter().map(|row| row.vector)).iter_flags() {
         let rows = rows.iter().filter(|row| row.vector == vector).filter(is_counted);
         let rows = Vec::from_iter(rows.copied());
         let (mut counted_rows, mut noisy_prefixes) = (Vec::new(), HashSet::default());
-        visit_sources(
-            &rows,
-            |block| partition.table.count_dropped_records(block),
-            |rows, floors| {
-                let has_ancestors = F::FAMILY == Family::Ipv6 && !spoofed.contains_flag(vector);
-                if sum_samples(rows) < min_samples && !has_ancestors {
-                    return;
+        let count_dropped = |block| partition.table.count_dropped_records(block);
+        visit_sources(&rows, count_dropped, |rows, floors| {
+            let has_ancestors = F::FAMILY == Family::Ipv6 && !spoofed.contains_flag(vector);
+            if sum_samples(rows) < min_samples && !has_ancestors {
+                return;
+            }
+            let is_noisy = floors.measure_rise(min_samples).source_count > 0;
+            let is_real = |rows: &[_], floor| !is_noisy || floors.is_reached(rows, floor);
+            let hosts = split_by_prefix(rows, 0).filter(|rows| !is_stream(rows));
+            let light_rows = hosts.clone().filter(|rows| !is_real(rows, floors.host)).flatten();
+            let is_source_real = is_real(&Vec::from_iter(light_rows.copied()), floors.source);
+            counted_rows
+                .extend(hosts.filter(|it| is_source_real || is_real(it, floors.host)).flatten());
+            let [.., subnet_level, host_level] = *F::FAMILY.get_levels() else { return };
+            for subnet in split_by_prefix(rows, F::LEVEL_BITS).filter(|_| is_source_real) {
+                let mut has_real_host = false;
+                for host in split_by_prefix(subnet, 0) {
+                    let prefix = Prefix { level: host_level, index: host[0].get_host() };
+                    has_real_host |= is_real(host, floors.host) || !noisy_prefixes.insert(prefix);
                 }
-                let is_noisy = floors.measure_rise(min_samples).source_count > 0;
-                let is_real = |rows: &[_], floor| !is_noisy || floors.is_reached(rows, floor);
-                let hosts = split_by_prefix(rows, 0).filter(|rows| !is_stream(rows));
-                let light_rows = hosts.clone().filter(|rows| !is_real(rows, floors.host)).flatten();
-                let is_source_real = is_real(&Vec::from_iter(light_rows.copied()), floors.source);
-                counted_rows.extend(
-                    hosts.filter(|it| is_source_real || is_real(it, floors.host)).flatten(),
-                );
-                let [.., subnet_level, host_level] = *F::FAMILY.get_levels() else { return };
-                for subnet in split_by_prefix(rows, F::LEVEL_BITS).filter(|_| is_source_real) {
-                    let mut has_real_host = false;
-                    for host in split_by_prefix(subnet, 0) {
-                        let prefix = Prefix { level: host_level, index: host[0].get_host() };
-                        has_real_host |=
-                            is_real(host, floors.host) || !noisy_prefixes.insert(prefix);
-                    }
-                    if !has_real_host && !is_real(subnet, floors.subnet) {
-                        let index = subnet[0].get_host() >> F::LEVEL_BITS;
-                        noisy_prefixes.insert(Prefix { level: subnet_level, index });
-                    }
+                if !has_real_host && !is_real(subnet, floors.subnet) {
+                    let index = subnet[0].get_host() >> F::LEVEL_BITS;
+                    noisy_prefixes.insert(Prefix { level: subnet_level, index });
                 }
-            },
-        );
+            }
+        });
         votes.add_rows(&counted_rows, |prefix, rows| {
             sum_samples(rows) >= min_samples
                 && compute_mean_packets(rows) >= rules.flood_min_source_packets

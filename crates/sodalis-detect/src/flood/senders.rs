@@ -60,7 +60,7 @@ impl<F: AddressFamily> Senders<F> {
         partition: &Partition<F>,
         context: &EpochContext<F>,
     ) -> Self {
-        let EpochContext { epoch, rules, .. } = *context;
+        let EpochContext { epoch, rules, excluded_hosts, .. } = *context;
         let (mut senders, mut light_rows) = (Self::default(), Vec::new());
         let count_dropped = |block| partition.table.count_dropped_records(block);
         visit_sources(rows, count_dropped, |rows, floors| {
@@ -80,12 +80,13 @@ impl<F: AddressFamily> Senders<F> {
                     true => rules.get_direct_min_samples(),
                     false => rules.get_reflector_min_samples(),
                 };
+                let is_excluded = excluded_hosts.contains_host(host);
                 if samples >= min_samples && floors.is_reached(rows, floors.host) {
-                    senders.add_sender(rows, true, |is_initial| match context.is_excluded(host) {
+                    senders.add_sender(rows, true, |is_initial| match is_excluded {
                         true => History { packets: f32::INFINITY, ..History::default() },
                         false => partition.host_rates.get_history(host, is_initial, epoch, rules),
                     });
-                } else if !context.is_excluded(host) {
+                } else if !is_excluded {
                     light_rows.extend_from_slice(rows);
                 }
             }

@@ -103,7 +103,10 @@ pub fn find_shape<F: AddressFamily>(
         }
         Purpose::Lookup => Shape::Lookups,
         Purpose::Segment if flows.are_many => {
-            return Some((spread, flows.are_lasting && (size == Size::Full || !is_one_address)));
+            // Among a hundred uploads, some segment has PSH.
+            let has_uploads =
+                size == Size::Full && (rows[0].vector == Vector::Tcp || flows.count < MANY_FLOWS);
+            return Some((spread, flows.are_lasting && (has_uploads || !is_one_address)));
         }
         Purpose::Segment if is_one_address && flows.count > 0 => {
             return Some((

@@ -5,14 +5,13 @@ use std::mem;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{Parallelism, Vector};
+use sodalis_sketch::Parallelism;
 
 use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
 use super::contacts::Contacts;
 use super::destinations::{
     Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
-    TrafficKey,
 };
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
@@ -106,9 +105,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             *self = Self { parallelism, last_epoch, ..Self::new(self.noise_key.clone(), rules) };
         } else if rules.allowlist != old_rules.allowlist {
             self.excluded_hosts = list_excluded_hosts::<F>(&rules.allowlist);
-            let is_retained = |host| {
-                F::Host::try_from(host).is_ok_and(|it| !self.excluded_hosts.contains_value(it))
-            };
+            let is_retained = |host| !self.excluded_hosts.contains_host(host);
             self.partitions.iter_mut().for_each(|it| it.held_votes.retain_hosts::<F>(is_retained));
         }
     }
@@ -280,23 +277,28 @@ impl<F: AddressFamily> FloodTracker<F> {
         };
 
         self.spoofed = spoofed;
-        let unattributed = flooded.iter().filter_map(|&key| Some((key, key.get_vector()?)));
-        for (key, vector) in unattributed {
-            self.record_flood(key, vector, MAX_UNATTRIBUTED_RISE, surges, rules);
-        }
-        for &key in surges.by_key.keys() {
-            if let Destination::Address(..) = key.get_destination() {
-                self.destinations.limit_rise(key, MAX_UNATTRIBUTED_RISE, rules);
+        for (&key, surge) in &surges.by_key {
+            let (vector, max_rise) = match (attributed.get(&key), key.get_vector()) {
+                (Some((vector, traffic)), _) => {
+                    if vector.is_reflection() {
+                        self.spoofed.remove_key(key);
+                    }
+                    if surge.initial_packets.is_some() {
+                        self.destinations.reject_warm_up(key, traffic);
+                    }
+                    (*vector, MAX_ATTRIBUTED_RISE)
+                }
+                (None, Some(vector)) if flooded.contains(&key) => (vector, MAX_UNATTRIBUTED_RISE),
+                _ if matches!(key.get_destination(), Destination::Address(..)) => {
+                    self.destinations.limit_rise(key, MAX_UNATTRIBUTED_RISE, rules);
+                    continue;
+                }
+                _ => continue,
+            };
+            self.alerts.add_alert(key, vector, *surge, &self.spoofed, epoch);
+            for key in [key, key.to_region::<F>()] {
+                self.destinations.limit_rise(key, max_rise, rules);
             }
-        }
-        for (key, (vector, traffic)) in attributed {
-            if vector.is_reflection() {
-                self.spoofed.remove_key(key);
-            }
-            if surges.by_key[&key].initial_packets.is_some() {
-                self.destinations.reject_warm_up(key, &traffic);
-            }
-            self.record_flood(key, vector, MAX_ATTRIBUTED_RISE, surges, rules);
         }
         let mut raised = RaisedZones::default();
         senders.iter().for_each(|senders| raised.merge_zones(senders.raised_floors));
@@ -304,21 +306,6 @@ impl<F: AddressFamily> FloodTracker<F> {
             output.evidence.add_noise_floor(Some(vector), raised);
         }
         votes
-    }
-
-    fn record_flood(
-        &mut self,
-        key: TrafficKey,
-        vector: Vector,
-        max_rise: f32,
-        surges: &Surges,
-        rules: &Rules,
-    ) {
-        let epoch = self.last_epoch.expect("an epoch is being closed");
-        self.alerts.add_alert(key, vector, surges.by_key[&key], &self.spoofed, epoch);
-        for key in [key, key.to_region::<F>()] {
-            self.destinations.limit_rise(key, max_rise, rules);
-        }
     }
 
     /// Does the part of the last close that its report does not depend on: learning from the epoch.

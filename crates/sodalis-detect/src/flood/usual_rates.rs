@@ -21,7 +21,7 @@ const PROBATION_TIME_CONSTANTS: u32 = 2;
 /// A sender with this many times as much traffic outside surges merely has their target among its clients.
 const MIN_ORDINARY_FACTOR: f32 = 7.0;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct UsualRate {
     /// The estimated packets of the sender's busy epochs, as of `last_epoch`.
     packets: f32,
@@ -116,13 +116,7 @@ impl UsualRates {
             super::evict_lighter_half(&mut self.0, |rate| rate.get_packets(epoch, rules));
         }
         let (packets, now) = (compute_mean_packets(rows.clone()), epoch.0 as u32);
-        let new_rate = UsualRate {
-            packets: 0.0,
-            first_epoch: now,
-            last_epoch: now,
-            is_provisional: true,
-            has_carried_data: false,
-        };
+        let new_rate = UsualRate { first_epoch: now, is_provisional: true, ..UsualRate::default() };
         let rate = self.0.entry(index).or_insert(new_rate);
         let probation_epochs = PROBATION_TIME_CONSTANTS.saturating_mul(rules.baseline_epochs);
         let is_initial = rows.clone().any(FloodRow::is_initial);
@@ -144,10 +138,7 @@ impl UsualRates {
     /// Returns the rates that are worth saving. The others are too low to excuse a direct sender.
     pub fn copy_heavy_rates(&self, rules: &Rules) -> Self {
         let rates = self.0.iter().map(|(&index, &rate)| (index, rate));
-        Self(
-            rates
-                .filter(|(_, it)| it.packets * MIN_GROWTH > rules.flood_min_source_packets)
-                .collect(),
-        )
+        let min_packets = rules.flood_min_source_packets / MIN_GROWTH;
+        Self(rates.filter(|(_, rate)| rate.packets > min_packets).collect())
     }
 }

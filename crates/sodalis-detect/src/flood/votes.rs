@@ -1,7 +1,5 @@
 //! Turning the rows of floods into votes, and holding each vote for the flood window.
 
-use std::cmp::Reverse;
-
 use foldhash::{HashMap, HashSet};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Attributes, FlagSet, Kind, Level, Measure, Prefix, Vector};
@@ -76,29 +74,19 @@ impl NewVotes {
                     self.reflection_ports.insert(row.source_port);
                 }
             }
-            let estimated_packets = estimate_epoch_packets(current_rows);
-            let count = rows
-                .iter()
-                .filter(|it| it.get_reported_vector() == vector)
-                .map(|it| it.samples)
-                .sum::<f32>() as u64;
-            if Some((count, Reverse(source))) >= self.output.min_evidence_rank {
-                self.output.add_source_evidence(SourceEvidence {
-                    prefix: source.to_network(),
-                    kind: Kind::Flood,
-                    vector: Some(vector),
-                    services: FlagSet::default(),
-                    count,
-                    estimated_packets,
-                    destination_count: destinations.count_values(),
-                    port_count: ports.count_values(),
-                });
-            }
-            attributes = attributes
-                .with_measure(Measure::Packets, estimated_packets)
-                .with_measure(Measure::Destinations, destinations.count_values())
-                .with_measure(Measure::Ports, ports.count_values())
-                .with_measure(Measure::FloodedDestinations, prefixes.count_values());
+            let window_rows = rows.iter().filter(|row| row.get_reported_vector() == vector);
+            attributes |= self.output.add_source_evidence(SourceEvidence {
+                prefix: source.to_network(),
+                kind: Kind::Flood,
+                vector: Some(vector),
+                services: FlagSet::default(),
+                count: window_rows.map(|row| row.samples).sum::<f32>() as u64,
+                estimated_packets: estimate_epoch_packets(current_rows),
+                destination_count: destinations.count_values(),
+                port_count: ports.count_values(),
+            });
+            attributes =
+                attributes.with_measure(Measure::FloodedDestinations, prefixes.count_values());
         }
         attributes
     }

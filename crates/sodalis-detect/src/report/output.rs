@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use sodalis_flow::protocol::UDP;
-use sodalis_sketch::{Attributes, Port, Prefix, Protocol, Report};
+use sodalis_sketch::{Attributes, Measure, Port, Prefix, Protocol, Report};
 
 use crate::address::AddressFamily;
 use crate::report::evidence::{Evidence, MAX_LIST_LENGTH, SourceEvidence, retain_heaviest_sources};
@@ -31,7 +31,7 @@ pub struct Output {
     pub report: Report,
     pub evidence: Evidence,
     /// The rank that a source must reach to enter `evidence.sources`.
-    pub min_evidence_rank: Option<(u64, Reverse<Prefix>)>,
+    min_evidence_rank: Option<(u64, Reverse<ipnet::IpNet>)>,
     /// The rows of reported scanners for each port.
     port_row_counts: HashMap<Port, u64>,
     probed_addresses: SaturatingSet<u128>,
@@ -52,24 +52,32 @@ impl Output {
     /// Adds what the voters of other partitions wrote to `other`.
     pub fn merge_output(&mut self, other: Self) {
         self.report.append_votes(other.report);
-        for source in other.evidence.sources {
-            if get_evidence_rank(&source) >= self.min_evidence_rank {
-                self.add_source_evidence(source);
-            }
-        }
+        other.evidence.sources.into_iter().for_each(|source| _ = self.add_source_evidence(source));
         for (port, row_count) in other.port_row_counts {
             *self.port_row_counts.entry(port).or_default() += row_count;
         }
         self.probed_addresses.merge_values(&other.probed_addresses);
     }
 
-    pub fn add_source_evidence(&mut self, source: SourceEvidence) {
+    /// Keeps `source` if it is among the heaviest. Returns the attributes of its vote.
+    #[inline]
+    pub fn add_source_evidence(&mut self, source: SourceEvidence) -> Attributes {
+        let attributes = Attributes::default()
+            .with_kind(source.kind)
+            .with_services(source.services)
+            .with_measure(Measure::Packets, source.estimated_packets)
+            .with_measure(Measure::Destinations, source.destination_count)
+            .with_measure(Measure::Ports, source.port_count);
+        let get_rank = |source: &SourceEvidence| (source.count, Reverse(source.prefix));
         let sources = &mut self.evidence.sources;
-        sources.push(source);
+        if Some(get_rank(&source)) >= self.min_evidence_rank {
+            sources.push(source);
+        }
         if sources.len() == 4 * MAX_LIST_LENGTH {
             retain_heaviest_sources(sources);
-            self.min_evidence_rank = sources.get(MAX_LIST_LENGTH - 1).and_then(get_evidence_rank);
+            self.min_evidence_rank = sources.get(MAX_LIST_LENGTH - 1).map(get_rank);
         }
+        attributes
     }
 
     #[inline]
@@ -95,8 +103,4 @@ impl Output {
         activity.probed_port_count = activity.probed_ports.len() as u64;
         activity.probed_address_count = self.probed_addresses.count_values();
     }
-}
-
-fn get_evidence_rank(source: &SourceEvidence) -> Option<(u64, Reverse<Prefix>)> {
-    Some((source.count, Reverse(Prefix::from_network(source.prefix)?)))
 }

@@ -86,12 +86,8 @@ impl<F: AddressFamily> Tracker<F> {
 
     /// Without their records, they add to no vote for their subnet or source.
     fn remove_excluded_hosts(&mut self) {
-        let is_retained = |host: u64| {
-            F::Host::try_from(host).is_ok_and(|host| !self.excluded_hosts.contains_value(host))
-        };
-        for window in &mut self.windows {
-            window.retain_hosts(is_retained);
-        }
+        let is_retained = |host| !self.excluded_hosts.contains_host(host);
+        self.windows.iter_mut().for_each(|window| window.retain_hosts(is_retained));
         self.open_epoch.retain_hosts(is_retained);
         self.used_space.retain_hosts(is_retained);
     }
@@ -104,10 +100,8 @@ impl<F: AddressFamily> Tracker<F> {
         for (index, observation) in counts.observations.iter().enumerate() {
             let later = counts.observations.get(index + PREFETCH_DISTANCE).unwrap_or(observation);
             if rules.scan_used_space && observation.is_used_space_probe() {
-                let key = Some((
-                    F::get_destination_prefix(observation.destination),
-                    observation.protocol_code,
-                ));
+                let prefix = F::get_destination_prefix(observation.destination);
+                let key = Some((prefix, observation.protocol_code));
                 if key == spoofed_key
                     || is_spoofed_row(&Row::<F>::from_probe(observation), &self.spoofed)
                 {
@@ -208,11 +202,8 @@ impl<F: AddressFamily> Tracker<F> {
     }
 
     pub fn restore_window(&mut self, saved: SavedFamily<F>) {
-        Window::restore_entries(
-            &mut self.windows,
-            saved.entries,
-            saved.last_epoch.unwrap_or(Epoch(0)),
-        );
+        let epoch = saved.last_epoch.unwrap_or_default();
+        Window::restore_entries(&mut self.windows, saved.entries, epoch);
         (self.last_epoch, self.last_noisy_epoch) = (saved.last_epoch, saved.last_noisy_epoch);
         self.last_evicted_epoch = saved.last_evicted_epoch;
         (self.used_space, self.noise_key) = (saved.used_space, saved.noise_key);
@@ -232,12 +223,10 @@ impl<F: AddressFamily> Tracker<F> {
     pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
         self.shrink_tables(OpenEpoch::prepare_close, rules);
         // A later preparation is too close to the close to start again after a shrink.
-        if mem::replace(&mut self.open_epoch.is_prepared, true)
-            && self.open_epoch.scan_outcome.is_none()
-        {
-            return;
+        match mem::replace(&mut self.open_epoch.is_prepared, true) {
+            true => self.update_prepared_votes(epoch, rules),
+            false => self.prepare_scan_outcome(epoch, rules),
         }
-        self.prepare_scan_outcome(epoch, rules);
     }
 
     pub fn update_prepared_votes(&mut self, epoch: Epoch, rules: &Rules) {
@@ -288,13 +277,8 @@ impl<F: AddressFamily> Tracker<F> {
             .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
         self.spoofed = spoofed;
         self.last_epoch = Some(epoch);
-        self.used_space.close_epoch(
-            skipped_count.try_into().unwrap_or(u32::MAX),
-            &self.spoofed,
-            &self.noise_key,
-            rules,
-            output,
-        );
+        let skipped_count = skipped_count.try_into().unwrap_or(u32::MAX);
+        self.used_space.close_epoch(skipped_count, &self.spoofed, &self.noise_key, rules, output);
         self.is_unfinished = true;
         closed.dropped_entry_count + mem::take(&mut self.used_space.overflow_count)
     }

@@ -1,8 +1,6 @@
 //! Turning the tallies of one rule into votes at every prefix level.
 
-use std::cmp::Reverse;
-
-use sodalis_sketch::{Attributes, Kind, Measure, Prefix};
+use sodalis_sketch::{Attributes, Kind, Prefix};
 
 use crate::address::AddressFamily;
 use crate::report::evidence::SourceEvidence;
@@ -164,13 +162,9 @@ impl<F: AddressFamily> Voter<F> {
     pub fn finish_votes(mut self) -> Vec<PrefixVote> {
         let is_scattered = self.is_scattered();
         self.reported_ancestors.append(&mut self.open_ancestors);
-        for ancestor in &self.reported_ancestors {
-            if ancestor.has_reported_source || (!is_scattered && self.is_reported(ancestor.total)) {
-                self.votes.push(PrefixVote::new(
-                    ancestor.prefix,
-                    ancestor.total.count,
-                    Attributes::default(),
-                ));
+        for &Ancestor { prefix, total, has_reported_source } in &self.reported_ancestors {
+            if has_reported_source || (!is_scattered && self.is_reported(total)) {
+                self.votes.push(PrefixVote::new(prefix, total.count, Attributes::default()));
             }
         }
         self.votes
@@ -225,28 +219,16 @@ impl<F: AddressFamily> Voter<F> {
             }
             output.add_probes(rows);
         }
-        let (kind, services) = (Kind::Scan, spread.services);
-        let (destination_count, port_count) =
-            (spread.destinations.count_values(), spread.ports.count_values());
-        let count = total.count / COUNT_SCALE;
-        if Some((count, Reverse(source))) >= output.min_evidence_rank {
-            output.add_source_evidence(SourceEvidence {
-                prefix: source.to_network(),
-                kind,
-                vector: None,
-                services,
-                count,
-                estimated_packets,
-                destination_count,
-                port_count,
-            });
-        }
-        Attributes::default()
-            .with_kind(kind)
-            .with_services(services)
-            .with_measure(Measure::Packets, estimated_packets)
-            .with_measure(Measure::Destinations, destination_count)
-            .with_measure(Measure::Ports, port_count)
+        output.add_source_evidence(SourceEvidence {
+            prefix: source.to_network(),
+            kind: Kind::Scan,
+            vector: None,
+            services: spread.services,
+            count: total.count / COUNT_SCALE,
+            estimated_packets,
+            destination_count: spread.destinations.count_values(),
+            port_count: spread.ports.count_values(),
+        })
     }
 }
 

@@ -56,11 +56,8 @@ pub fn add_ancestor_votes<F: AddressFamily>(
             let entries = &entries[..entries.partition_point(|entry| get_prefix(entry) == prefix)];
             let max_host_count = MAX_HOSTS_PER_COUNTED_PROBE * probe_count as usize;
             if targets.is_scan() && list_hosts(entries).nth(max_host_count).is_none() {
-                votes.push(PrefixVote::new(
-                    prefix,
-                    probe_count * COUNT_SCALE,
-                    Attributes::default(),
-                ));
+                let weight = probe_count * COUNT_SCALE;
+                votes.push(PrefixVote::new(prefix, weight, Attributes::default()));
             }
         }
     }

@@ -57,12 +57,8 @@ impl HostProbes {
         let total =
             if old_count + new_count >= min_probes { old_count + new_count } else { epoch_count };
         let latest_count = latest_count + new_count;
-        (epoch_count > 1 && total >= min_probes.min(MIN_EPOCH_COUNT)).then_some(Self {
-            total,
-            epoch_count,
-            latest_count,
-            latest_age,
-        })
+        let is_enough = epoch_count > 1 && total >= min_probes.min(MIN_EPOCH_COUNT);
+        is_enough.then_some(Self { total, epoch_count, latest_count, latest_age })
     }
 }
 
@@ -107,19 +103,14 @@ impl ZoneNoise {
         // A source outside the spoofed range, or an allowlisted one, is no evidence of light noise.
         let source_count = (source_bits.count_ones() as usize).max(SOURCES_PER_ZONE / 2);
         let mut sum = 0;
-        Self {
-            source_count,
-            total_floor: compute_recurrence_floor::<F>(host_count, source_count),
-            epoch_count_floor: compute_epoch_count_floor::<F>(
-                host_count,
-                single_count,
-                source_count,
-            ),
-            latest_counts: counts.map(|count| {
-                sum += count;
-                (sum, None)
-            }),
-        }
+        let latest_counts = counts.map(|count| {
+            sum += count;
+            (sum, None)
+        });
+        let total_floor = compute_recurrence_floor::<F>(host_count, source_count);
+        let epoch_count_floor =
+            compute_epoch_count_floor::<F>(host_count, single_count, source_count);
+        Self { source_count, total_floor, epoch_count_floor, latest_counts }
     }
 
     pub fn is_recurring<F: AddressFamily>(&mut self, host: HostProbes) -> bool {
@@ -130,13 +121,10 @@ impl ZoneNoise {
         };
         // A test of each shorter run of probes would multiply the false votes.
         let has_full_run = host.latest_count >= MIN_RETAINED_PROVISIONAL_COUNT;
+        let latest = self.latest_counts.get_mut(host.latest_age as usize);
         host.total >= self.total_floor
             || host.epoch_count >= self.epoch_count_floor
-            || (has_full_run
-                && self
-                    .latest_counts
-                    .get_mut(host.latest_age as usize)
-                    .is_some_and(is_recent_enough))
+            || (has_full_run && latest.is_some_and(is_recent_enough))
     }
 }
 

@@ -29,11 +29,8 @@ impl SavedEntry {
         let epoch = Epoch(last_epoch.0.wrapping_sub(self.age.into()));
         let target = Target(self.target % (1 << Target::BITS));
         let entry = Entry::new(self.host.try_into().ok()?, epoch, target, self.probe_count.into());
-        Some(
-            entry
-                .with_provisional(self.is_provisional)
-                .with_single_packet(self.target >> Target::BITS == 1),
-        )
+        let is_single_packet = self.target >> Target::BITS == 1;
+        Some(entry.with_provisional(self.is_provisional).with_single_packet(is_single_packet))
     }
 }
 
@@ -101,19 +98,12 @@ impl<F: AddressFamily> SavedEntries<F> {
         let get_key = |entry: &Entry<F>| {
             (get_partition::<F>(entry.get_host()), entry.get_host(), entry.get_age(self.last_epoch))
         };
-        let (script, inserted) = EditScript::compare_sequences(
-            old.iter_entries(),
-            self.iter_entries(),
-            get_key,
-            Entry::eq,
-        );
-        EntryChanges {
-            elapsed_epochs: self.last_epoch.0.wrapping_sub(old.last_epoch.0) as u32,
-            script,
-            inserted: EntryColumns::from_entries(
-                Self::new(vec![Arc::new(inserted)], self.last_epoch).list_entries(),
-            ),
-        }
+        let (before, after) = (old.iter_entries(), self.iter_entries());
+        let (script, inserted) = EditScript::compare_sequences(before, after, get_key, Entry::eq);
+        let inserted = Self::new(vec![Arc::new(inserted)], self.last_epoch);
+        let inserted = EntryColumns::from_entries(inserted.list_entries());
+        let elapsed_epochs = self.last_epoch.0.wrapping_sub(old.last_epoch.0) as u32;
+        EntryChanges { elapsed_epochs, script, inserted }
     }
 
     pub fn apply_changes(&mut self, changes: &EntryChanges) {

@@ -132,10 +132,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         }
         // With much noise, most blocks would be deferred.
         let is_noisy = self.sort_tables(tables) >= MIN_NOISE_RECORD_COUNT || self.was_noisy();
-        let windows = self
-            .windows
-            .iter()
-            .map(|window| Window { entries: window.entries.clone(), patches: Vec::new() });
+        let windows =
+            self.windows.iter().map(|window| Window::from_entries(window.entries.clone()));
         (!is_noisy).then(|| self.compute_outcome(tables, windows.collect(), Pass::Preparation))
     }
 
@@ -198,21 +196,16 @@ impl<F: AddressFamily> ScanRule<'_, F> {
     fn drop_last_noise(&self, tables: &mut [Table<F>]) {
         let has_dropped_noise = tables.iter().any(Table::has_dropped_noise);
         let has_dropped_sources = count_dropped_sources(tables) > 0;
-        self.limit_parallelism(tables).map_tasks(
-            tables.iter_mut().zip(&*self.windows),
-            |(table, window)| {
-                if has_dropped_noise {
-                    table.drop_scattered_rows(window.list_counted_hosts());
-                    table.drop_noise(
-                        NoiseInterval::Whole,
-                        window.create_known_host_test(self.rules),
-                    );
-                }
-                if has_dropped_sources {
-                    table.drop_single_records(window.create_known_host_test(self.rules));
-                }
-            },
-        );
+        let parallelism = self.limit_parallelism(tables);
+        parallelism.map_tasks(tables.iter_mut().zip(&*self.windows), |(table, window)| {
+            if has_dropped_noise {
+                table.drop_scattered_rows(window.list_counted_hosts());
+                table.drop_noise(NoiseInterval::Whole, window.create_known_host_test(self.rules));
+            }
+            if has_dropped_sources {
+                table.drop_single_records(window.create_known_host_test(self.rules));
+            }
+        });
     }
 
     /// Sorts `tables`, and returns their noise records.
@@ -343,10 +336,8 @@ impl<F: AddressFamily> ScanRule<'_, F> {
                 task.output.add_votes(votes);
             }
         }
-        partition
-            .window
-            .patches
-            .push(Patch { sources, entries: Arc::unwrap_or_clone(changed_window.entries) });
+        let entries = Arc::unwrap_or_clone(changed_window.entries);
+        partition.window.patches.push(Patch { sources, entries });
 
         // Noise is estimated from whole blocks, so it is measured again in those that may have some.
         blocks.retain(|&block| {
@@ -377,7 +368,7 @@ impl<F: AddressFamily> ScanRule<'_, F> {
         let sources = Vec::from_iter(blocks.iter().flat_map(list_sources));
         let table = table.copy_sources(&mut partition.cursor, &sources);
         let entries = blocks.iter().flat_map(|&block| window.get_block_entries(block));
-        let window = Window { entries: Arc::new(entries.copied().collect()), patches: Vec::new() };
+        let window = Window::from_entries(Vec::from_iter(entries.copied()));
         let (votes, window) =
             self.vote_on_partition(&table, &window, pass, &mut partition.blocks, task);
         (votes, Patch { sources, entries: Arc::unwrap_or_clone(window.entries) })
@@ -493,7 +484,7 @@ impl<F: AddressFamily> PartitionOutcome<F> {
         });
         let entries = entry_index.copy_items(&window.entries, sources, Entry::get_source);
         let digests = digest_index.copy_items(&self.digests, sources, get_source);
-        (digests, Window { entries: Arc::new(entries), patches: Vec::new() })
+        (digests, Window::from_entries(entries))
     }
 }
 

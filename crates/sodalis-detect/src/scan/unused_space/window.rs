@@ -21,7 +21,7 @@ const MIN_BUDGET_DIVISOR: usize = 4;
 const SUMMARY_DIVISOR: u32 = 4;
 
 /// Some probes of one host in one epoch.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 #[repr(C, packed(4))]
 pub struct Entry<F: AddressFamily> {
     host: F::Host,
@@ -29,12 +29,6 @@ pub struct Entry<F: AddressFamily> {
     epoch: u32,
     /// The target, [`IS_PROVISIONAL`], [`IS_SINGLE_PACKET`] and the probe count.
     bits: u64,
-}
-
-impl<F: AddressFamily> PartialEq for Entry<F> {
-    fn eq(&self, other: &Self) -> bool {
-        (self.host, self.epoch, self.bits) == (other.host, other.epoch, other.bits)
-    }
 }
 
 impl<F: AddressFamily> Entry<F> {
@@ -110,6 +104,10 @@ pub struct Patch<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> Window<F> {
+    pub fn from_entries(entries: impl Into<Arc<Vec<Entry<F>>>>) -> Self {
+        Self { entries: entries.into(), patches: Vec::new() }
+    }
+
     pub fn count_probes(&self, host: u64) -> u64 {
         let mut patches = self.patches.iter().rev();
         let patch = patches.find(|patch| patch.sources.binary_search(&F::get_source(host)).is_ok());
@@ -237,12 +235,8 @@ impl<F: AddressFamily> Window<F> {
                 entries[0].get_age(epoch).saturating_add(rules.window_epochs / SUMMARY_DIVISOR);
             match oldest_needed.filter(|entry| entry.get_age(epoch) <= max_age) {
                 Some(&Entry { host, epoch, .. }) => {
-                    summarized.push(Entry::new(
-                        host,
-                        Epoch(epoch.into()),
-                        Target::ENOUGH,
-                        sum_probes(entries),
-                    ));
+                    let (epoch, probe_count) = (Epoch(epoch.into()), sum_probes(entries));
+                    summarized.push(Entry::new(host, epoch, Target::ENOUGH, probe_count));
                 }
                 None => summarized.extend_from_slice(entries),
             }

@@ -134,11 +134,9 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
                 let count = self.copy_host(tally.host, start, probe_count, tally.history);
                 let meets_threshold = self.targets.is_scan()
                     && count >= u64::from(self.rules.scan_min_probes) * COUNT_SCALE;
-                let scans_service = !meets_threshold
-                    && is_service_scan(
-                        &self.new_entries[start..],
-                        self.rules.scan_min_service_addresses,
-                    );
+                let min_count = self.rules.scan_min_service_addresses;
+                let scans_service =
+                    !meets_threshold && is_service_scan(&self.new_entries[start..], min_count);
                 window_tallies.push(Tally { count, scans_service, ..tally.clone() });
             } else {
                 let entry =
@@ -160,10 +158,8 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
         }
         self.targets.clear_targets();
         for index in indices {
-            let end = self
-                .hosts
-                .get(index + 1)
-                .map_or(self.new_entries.len(), |next| next.start as usize);
+            let next = self.hosts.get(index + 1);
+            let end = next.map_or(self.new_entries.len(), |next| next.start as usize);
             for entry in &self.new_entries[self.hosts[index].start as usize..end] {
                 self.targets.insert_target(entry.get_target());
             }
@@ -172,7 +168,7 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
     }
 
     pub fn finish_window(self) -> Window<F> {
-        Window { entries: self.new_entries.into(), patches: Vec::new() }
+        Window::from_entries(self.new_entries)
     }
 
     fn is_unexpired(&self, entry: &Entry<F>) -> bool {

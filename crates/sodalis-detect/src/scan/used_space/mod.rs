@@ -248,11 +248,8 @@ impl<F: AddressFamily> UsedSpace<F> {
             known.times.add_late_record(time, rules.window_epochs);
         }
         if let Some(sample) = self.samples.get_mut(&(host, attempt.kind)) {
-            sample.add_late_record(
-                Self::hash_target(self.sample_seed, &attempt),
-                time,
-                rules.window_epochs,
-            );
+            let hash = Self::hash_target(self.sample_seed, &attempt);
+            sample.add_late_record(hash, time, rules.window_epochs);
         }
     }
 
@@ -306,13 +303,10 @@ impl<F: AddressFamily> UsedSpace<F> {
                     Entry::Occupied(entry) => Some(entry.remove().to_attempt(row.host)),
                     Entry::Vacant(entry) if attempt.is_syn() => {
                         let Row { destination, estimated_packets, port, .. } = row;
-                        entry.insert(FirstSyn {
-                            destination,
-                            estimated_packets,
-                            time: self.clock,
-                            port,
-                            is_client: false,
-                        });
+                        let (time, is_client) = (self.clock, false);
+                        let syn =
+                            FirstSyn { destination, estimated_packets, time, port, is_client };
+                        entry.insert(syn);
                         return;
                     }
                     Entry::Vacant(_) => None,
@@ -320,9 +314,8 @@ impl<F: AddressFamily> UsedSpace<F> {
                 self.filter.insert_host(host);
                 self.attempt_count += usize::from(first_syn.is_some());
                 let (syn_count, attempts) = (first_syn.is_some().into(), Vec::from_iter(first_syn));
-                let isolated_syns = self
-                    .isolated_syns
-                    .list_fingerprints(host, limit_isolated_window(window, rules));
+                let window = limit_isolated_window(window, rules);
+                let isolated_syns = self.isolated_syns.list_fingerprints(host, window);
                 let isolated_count = isolated_syns.count().try_into().unwrap_or(u8::MAX);
                 let mut candidate =
                     Candidate { attempts, syn_count, isolated_count, ..Default::default() };
@@ -357,11 +350,8 @@ impl<F: AddressFamily> UsedSpace<F> {
         if old_count >= capacity {
             let seed = self.sample_seed;
             let add_to_sample = |sample: &mut TargetSample, attempt: &Attempt<F>| {
-                sample.add_records(
-                    Self::hash_target(seed, attempt),
-                    attempt.times,
-                    rules.window_epochs,
-                );
+                let hash = Self::hash_target(seed, attempt);
+                sample.add_records(hash, attempt.times, rules.window_epochs);
             };
             match (self.samples.entry((host, attempt.kind)), &evicted) {
                 (Entry::Occupied(entry), _) => add_to_sample(entry.into_mut(), &attempt),
@@ -494,17 +484,14 @@ impl<F: AddressFamily> UsedSpace<F> {
             self.skip_epochs(skipped_epoch_count.min(rules.window_epochs));
         }
         let (window, mut hosts) = (self.get_window(rules), mem::take(&mut self.queued_hosts));
+        let (syns, isolated_window) = (&self.isolated_syns, limit_isolated_window(window, rules));
         hosts.retain(|&host| {
             let Some(candidate) = self.candidates.get_mut(&host) else { return false };
             candidate.is_queued = false;
             candidate.attempts.retain(|attempt| {
                 attempt.times.is_unexpired(window) && !is_spoofed_row(&attempt.row, spoofed)
             });
-            let isolated_count = candidate.count_isolated_targets(
-                &self.isolated_syns,
-                host,
-                limit_isolated_window(window, rules),
-            );
+            let isolated_count = candidate.count_isolated_targets(syns, host, isolated_window);
             candidate.is_hostile(isolated_count, window, rules, |kind, count| {
                 let sample = self.samples.get(&(host, kind));
                 sample.is_some_and(|sample| sample.has_fewer_new_targets(count, window))
@@ -549,10 +536,8 @@ impl<F: AddressFamily> UsedSpace<F> {
         for candidate in self.candidates.values_mut() {
             if candidate.attempts.last().is_some_and(|last| { last.times.latest } == time) {
                 candidate.expiry += epoch_count;
-                candidate
-                    .attempts
-                    .iter_mut()
-                    .for_each(|it| it.times.skip_epochs(time, epoch_count));
+                let attempts = candidate.attempts.iter_mut();
+                attempts.for_each(|it| it.times.skip_epochs(time, epoch_count));
             }
         }
         self.samples.values_mut().for_each(|sample| sample.skip_epochs(time, epoch_count));
