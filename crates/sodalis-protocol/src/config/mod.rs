@@ -6,6 +6,7 @@ mod hashing;
 mod history;
 mod pool;
 mod proposal;
+mod tenure;
 mod timing;
 mod version1;
 mod version2;
@@ -27,6 +28,7 @@ pub use pool::{
     merge_proposal, select_signed_proposal, select_valid_proposals,
 };
 pub use proposal::{Proposal, Signer};
+pub use tenure::Tenure;
 pub use timing::{ClockKind, Timing};
 
 use crate::ids::generate_random_bytes;
@@ -180,21 +182,6 @@ impl Configuration {
             replaced_group: None,
             ..self.clone()
         }
-    }
-
-    /// Returns whether `party` has a signing key, an authority or an address in its networks that
-    /// it lacks in `previous`.
-    pub fn has_new_keys(&self, party: &Party, previous: &Self) -> bool {
-        let known_authorities = previous.get_authorities(party);
-        self.find_signing_key(party)
-            .is_some_and(|key| Some(key) != previous.find_signing_key(party))
-            || self.get_authorities(party).iter().any(|pem| !known_authorities.contains(pem))
-            || matches!(*party, Party::Group(id) if self.has_new_addresses(id, previous))
-    }
-
-    fn has_new_addresses(&self, group: GroupId, previous: &Self) -> bool {
-        let known = IpNet::aggregate(&previous.groups[group].networks);
-        (self.groups[group].networks.iter()).any(|new| !known.iter().any(|old| old.contains(new)))
     }
 
     /// Returns the key with which `group` signs this version: its key in `base`, unless this

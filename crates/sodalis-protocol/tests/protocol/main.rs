@@ -13,4 +13,6 @@ mod restarts;
 mod results;
 mod sealing;
 mod stored_formats;
+mod tenure;
 mod upgrade;
+mod version_recording;
