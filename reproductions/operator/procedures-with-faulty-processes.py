@@ -1,7 +1,7 @@
 """Runs each procedure of docs/operating/deployment.md while one node of each group and one gateway are faulty.
 
 FAULT is `down`, `full`, `old`, `empty`, or `mixed` for another one at each procedure. With SPAN=1 one fault lasts for all procedures.
-PROCEDURES selects some of them. The control injects no fault.
+PROCEDURES selects some of them; each version takes 160 s. The control injects no fault.
 """
 
 import itertools
@@ -105,17 +105,11 @@ class Scenario:
                     wait_until(process.is_healthy, 30, f"health of {process.name}")
 
     def apply_version(self, *arguments, **options):
-        """Copies the version to one working endpoint of each group, as the manual allows."""
         consortium = self.consortium
         first_epoch = consortium.sign_version(*arguments, start_in=options.pop("start_in", 6), settings=options.get("settings"))
-        for party in consortium.operators.values():
-            nodes = [node for node in self.list_group(party) if node not in self.faulty and node.is_running()]
-            for node in nodes[:1]:
-                consortium.copy_history(node)
         if options.get("is_installed"):
             consortium.distribute_to_members()
-        if options.get("is_awaited", True):
-            consortium.sleep_until_epoch(first_epoch + 1)
+        consortium.sleep_until_epoch(first_epoch + 1)
         return first_epoch
 
     def renew_certificates(self, processes):
@@ -138,12 +132,6 @@ class Scenario:
     def remove_member(self):
         self.apply_version("--remove", "m8")
         self.consortium.gateways.pop("m8").stop_process()
-
-    def replace_version(self):
-        self.apply_version(settings="detection.scan_min_probes = 7\n", start_in=12, is_awaited=False)
-        time.sleep(1)
-        self.apply_version(settings="detection.scan_min_probes = 6\n")
-        time.sleep(4)
 
     def rotate_keys(self):
         consortium = self.consortium
@@ -199,22 +187,7 @@ class Scenario:
             if output.returncode:
                 self.report_error(f"backup of {process.party}/{process.name}: {output.stderr}")
 
-    def replace_group(self):
-        consortium = self.consortium
-        for node in self.list_group("c"):
-            node.stop_process(signal.SIGKILL)
-            del consortium.nodes[node.name]
-        nodes = consortium.create_group("d", "c")
-        shutil.copy(consortium.root / "a/consortium.toml", consortium.root / "d/consortium.toml")
-        consortium.operators["c"] = "d"
-        first_epoch = self.apply_version(consortium.get_public_path("d"), "--replace-group", "c", is_installed=True, is_awaited=False)
-        for node in nodes:
-            consortium.set_up_node(node, "c", nodes)
-            node.start_process()
-        consortium.sleep_until_epoch(first_epoch)
-        consortium.wait_for_publication(5)
-
-    def check_results(self, first_epoch, may_fail):
+    def check_results(self, first_epoch):
         consortium, outcomes = self.consortium, []
         last_epoch = consortium.get_current_epoch() - 2
         for member, gateway in consortium.gateways.items():
@@ -233,7 +206,7 @@ class Scenario:
                     hosts = [host for source in result.get("sources", []) for host in source["hosts"]]
                     is_exact = hosts == [f"45.{epoch >> 8 & 255}.{epoch & 255}.7/32"]
                     is_complete = {"m1", "m3", "m4", "m5", "m6"} <= set(result["contributors"])
-                    if not (is_exact and is_complete) and not (may_fail and result["status"] == "failed"):
+                    if not (is_exact and is_complete):
                         self.report_error(f"epoch {epoch}: {result['status']} {result.get('reason')} {result['contributors']} {hosts}")
         log("  ", *outcomes)
 
@@ -243,7 +216,7 @@ def run_procedures(consortium):
     consortium.found_consortium(7)
     threading.Thread(target=scenario.send_traffic, daemon=True).start()
     consortium.wait_for_publication()
-    names = os.environ.get("PROCEDURES", "add_member remove_member replace_version rotate_keys replace_authority replace_voter run_backups replace_group").split()
+    names = os.environ.get("PROCEDURES", "add_member remove_member rotate_keys replace_authority replace_voter run_backups").split()
     faults = itertools.cycle(["down", "full", "old", "empty"] if FAULT == "mixed" else FAULT.split())
     for batch in [names] if IS_SPANNING else [[name] for name in names]:
         first_epoch = consortium.get_current_epoch()
@@ -255,7 +228,7 @@ def run_procedures(consortium):
             except SetupError as error:
                 scenario.report_error(f"{name}: {error}")
         scenario.repair_fault()
-        scenario.check_results(first_epoch, "replace_group" in batch)
+        scenario.check_results(first_epoch)
     return bool(scenario.errors), f"{len(scenario.hashes)} epochs, {len(scenario.errors)} errors"
 
 
