@@ -13,7 +13,7 @@ use sodalis_detect::Detector;
 use sodalis_gateway::GatewayConfig;
 use sodalis_gateway::http::ApiToken;
 use sodalis_ledger::read_keyring;
-use sodalis_protocol::{Consortium, Epoch, Party};
+use sodalis_protocol::{Configuration, Consortium, Epoch, GroupId, Keyring, Party};
 
 use crate::administration::connection::Connection;
 
@@ -84,13 +84,30 @@ fn get_history(connection: &Connection) -> (Arc<Consortium>, Epoch) {
     (history.clone(), history.get_epoch_at(sodalis_host::get_unix_millis()))
 }
 
+/// Returns the versions from `epoch` on in which the operator with `keyring` runs `group`.
+fn list_node_versions<'a>(
+    history: &'a Consortium,
+    group: GroupId,
+    keyring: &Keyring,
+    epoch: Epoch,
+) -> anyhow::Result<Vec<&'a Configuration>> {
+    let tenure = history.get_tenure(group, keyring);
+    let versions = Vec::from_iter(
+        history.list_versions_from(epoch).filter(|it| tenure.contains(it.first_epoch)),
+    );
+    ensure!(!versions.is_empty(), "the operator with these keys no longer runs group {group}");
+    Ok(versions)
+}
+
 /// Fails if no process would connect to the node's `address`, so that it could never join its group.
 fn check_node_address(config: &NodeConfig, connection: &Connection) -> anyhow::Result<()> {
     let NodeConfig { group, address, .. } = config;
     let (history, epoch) = get_history(connection);
-    let versions = history.list_group_versions(*group, epoch);
-    let networks =
-        IpNet::aggregate(&versions.flat_map(|it| it.groups[*group].networks.clone()).collect());
+    let versions =
+        list_node_versions(&history, *group, &read_keyring(&config.key_directory)?, epoch)?;
+    let networks = IpNet::aggregate(
+        &versions.iter().flat_map(|it| it.groups[*group].networks.clone()).collect(),
+    );
     match address.to_socket_addrs() {
         Ok(resolved) => ensure!(
             resolved
@@ -171,11 +188,11 @@ fn check_keys(
     let (history, epoch) = get_history(&connection);
     let latest = history.get_latest();
     ensure!(latest.find_signing_key(&party).is_some(), "version {} omits {party}", latest.version);
-    let versions: Vec<_> = match party {
-        Party::Group(group) => history.list_group_versions(group, epoch).collect(),
+    let keyring = read_keyring(key_directory)?;
+    let versions = match party {
+        Party::Group(group) => list_node_versions(&history, group, &keyring, epoch)?,
         Party::Member(_) => history.list_versions_from(epoch).collect(),
     };
-    let keyring = read_keyring(key_directory)?;
     for version in versions {
         let public_key = version.find_signing_key(&party);
         let Some(key) = public_key.filter(|&key| keyring.find_key(key).is_none()) else { continue };

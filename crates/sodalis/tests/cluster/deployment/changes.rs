@@ -162,8 +162,6 @@ impl Deployment {
         offline_signer: Operator,
     ) {
         self.run_as_operator(operator, ("Create keys", 0), &[]);
-        let issue = format!("sodalis keys issue {0}1 --output {0}1/keys", operator.group);
-        self.guide.try_script(operator.directory, &issue, &[]).unwrap();
         let proposal = self.propose_version(heading, &[]);
         self.sign_offline(&proposal, operator);
         let variables = [("FINGERPRINT", &*proposal.fingerprint), ("NODE", "a2")];
@@ -176,6 +174,8 @@ impl Deployment {
         self.sign_proposal(&proposal, &[0, 1]);
         self.sign_offline(&proposal, offline_signer);
         self.wait_for_record(&proposal);
+        self.install_history(operator.directory);
+        self.set_up_node(operator, 1);
         let has_problem = |deployment: &Self, member| {
             deployment.wait_for_gateway_text(member, "/v1/status").contains("operator_unapproved")
         };
@@ -183,14 +183,10 @@ impl Deployment {
         assert!(!has_problem(self, "m2"));
         self.guide.run_block("m6", APPROVE, &variables);
         wait_until("m6 has read its approval", || (!has_problem(self, "m6")).then_some(()));
-        wait_until("the groups have the approval", || {
-            (!self.wait_for_status("6 of 6 members have approved").contains("missing: m6"))
-                .then_some(())
-        });
+        self.wait_for_status("6 of 6 members have approved");
     }
 
     pub(super) fn start_new_group(&mut self, operator: Operator) {
-        self.install_history(operator.directory);
         (1..=3).for_each(|number| self.start_node(operator, number));
         self.wait_for_latest_version();
         self.wait_for_healthy_groups();

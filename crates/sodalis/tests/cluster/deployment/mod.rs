@@ -95,11 +95,17 @@ impl Deployment {
         }
     }
 
-    fn start_node(&mut self, operator: Operator, number: usize) {
+    /// Returns the node's directory.
+    fn set_up_node(&mut self, operator: Operator, number: usize) -> String {
         let node = format!("{}{number}", operator.group);
         let host = self.guide.get_host(operator.machine_base + number);
         self.run_as_operator(operator, ("Set up a node", 0), &[("NODE", &node), ("HOST", &host)]);
-        self.guide.start_service("aggregator", &format!("{}/{node}", operator.directory));
+        format!("{}/{node}", operator.directory)
+    }
+
+    fn start_node(&mut self, operator: Operator, number: usize) {
+        let directory = self.set_up_node(operator, number);
+        self.guide.start_service("aggregator", &directory);
     }
 
     /// Starts the gateway, and a scanner that probes its monitored sample.
