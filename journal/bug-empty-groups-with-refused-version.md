@@ -1,4 +1,4 @@
-# Open: empty groups adopt a refused version and publish nothing
+# Empty groups adopt a refused version and publish nothing
 
 - **Found by:** An independent model that checked the operator's tools.
 - **Symptom:** All nodes lost their disks while their installed file ended in a version that they had refused as too late. They refilled their ledgers up to its first epoch, and stopped.
@@ -11,5 +11,4 @@
   What is left to try is to store the withdrawn number, and let `check_limits` accept it.
 - **Also open:** Failed entries have two signatures, so they cause no withdrawal of a refused key rotation.
 - **Workaround:** Sign a further version, with `--base-version` set to the version in use.
-- **Test:** `empty_groups_withdraw_a_refused_version_of_their_installed_file`, and `reproductions/operator/empty-groups-with-refused-version.py`.
-  Expected to fail: `empty_groups_continue_after_they_withdraw_a_refused_version`.
+- **Resolved in 0.4.0:** [Only the ledger creates a version now](versions-in-the-ledger.md), which replaces the above. The test is `empty_groups_continue_without_a_signed_version_that_no_entry_has_recorded`. A refused file of 0.3.0 must still be replaced.

@@ -11,5 +11,4 @@
 - **Cost:** Release 0.2.0 kept no copy, so its operator must supply X. If honest a and c have signed X and Y, which both need b, and have no signature of b with that number, they cannot replace b.
   Group a cannot distinguish this from the case in which b signed X and a faulty c can complete it, and the same holds for c and Y.
   A history has one version with that number, so any signing rule that lets either proceed also allows the fork.
-- **Test:** `after_option_*`, `handover_abandons_a_half_signed_proposal` and
-  `reproductions/operator/handover-signature-forks-history.py`. Expected to fail: `operators_that_have_signed_different_proposals_replace_a_lost_group`.
+- **Resolved in 0.4.0:** [Only the ledger creates a version now](versions-in-the-ledger.md), which replaces the above. The test is `checkpoint_gives_a_lost_group_of_three_a_successor`.

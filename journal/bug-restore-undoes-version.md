@@ -12,5 +12,4 @@
 - **Failed attempt:** Restarted groups with the same started version in their files took it together, once they had the running processes' entries, and committed no manifest or failure until then.
   After a key rotation the ledger then stopped, until leaders also discarded the votes that were signed with the replaced key. The expected failure passed, and so did real groups that started together.
   With a key rotation, starts 15 s apart and one current file in each group, they still lost the version, for an unknown cause. The change is not included.
-- **Test:** `restored_groups_keep_a_version_*`, `confirmed_restore_keeps_a_version_that_starts_during_the_outage`, `reproductions/operator/restore-undoes-signed-version.py`
-  and `restore-undoes-revocation.py`. Expected to fail: `groups_with_old_disks_keep_a_version_that_starts_during_the_outage`.
+- **Resolved in 0.4.0:** [Only the ledger creates a version now](versions-in-the-ledger.md), which replaces the above. The test is `groups_with_old_disks_keep_a_version_that_starts_during_the_outage`.

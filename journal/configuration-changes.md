@@ -1,5 +1,7 @@
 # Configuration changes and the handover
 
+This is the design of 0.1.0 to 0.3.0. [Versions in the ledger](versions-in-the-ledger.md) has replaced it.
+
 ## Problem
 
 Members, keys and settings change while epochs run, and no operator may change them alone. A group

@@ -119,6 +119,26 @@ fn groups_with_old_disks_keep_a_version_that_starts_during_the_outage() {
     check_version_survives(Disaster::OldDisks);
 }
 
+#[test]
+fn empty_groups_continue_without_a_signed_version_that_no_entry_has_recorded() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        for group in GroupSet::THREE {
+            cluster.submit_proposal(group, create_proposal(&cluster)).await;
+        }
+        let nodes = list_nodes(&cluster, &GroupSet::THREE);
+        nodes.iter().for_each(|node| restore_ledger(node, &Backup::new()));
+        sleep(Duration::from_secs(200)).await;
+        nodes.iter().for_each(Machine::start_process);
+        recover_ledger(&cluster).await;
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+        assert_eq!(cluster.get_consortium().get_latest().version, 1);
+        cluster.record_version(create_proposal(&cluster).configuration).await;
+    });
+}
+
 /// Returns a proposal that replaces group c, signed by its successor and by `signers`.
 fn create_handover(cluster: &Cluster, signers: &[GroupId]) -> Proposal {
     let successor_key = TestConsortium::get_rotated_key(&Party::Group(GroupId::C));
