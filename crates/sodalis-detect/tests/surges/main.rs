@@ -11,6 +11,7 @@
 //! `expected_failures.txt` lists the cases that are known to fail.
 
 mod catalog;
+mod holdout;
 mod member;
 mod meter;
 mod traffic;
@@ -36,6 +37,19 @@ const FULL_MATRIX: [&str; 7] = [
 const PULSE_SECONDS: f64 = 30.0;
 /// The percentage of an attack's sources that must be found.
 const MIN_RECALL_PERCENT: usize = 90;
+
+/// A catalog of traffic, and the text of its `expected_failures.txt`.
+struct Suite {
+    list_surges: fn() -> Vec<Surge>,
+    list_attacks: fn() -> Vec<Attack>,
+    expected_failures: &'static str,
+}
+
+const SUITE: Suite = Suite {
+    list_surges,
+    list_attacks: || list_attacks().into(),
+    expected_failures: include_str!("expected_failures.txt"),
+};
 
 /// `ok` or the name of a failure, and a description of the votes.
 type Verdict = (&'static str, String);
@@ -106,16 +120,14 @@ fn matches_pattern(name: &str, pattern: &str) -> bool {
 }
 
 /// Returns the entries of `expected_failures.txt`: patterns for `OUTCOME/CASE`.
-fn list_expected_failures() -> impl Iterator<Item = &'static str> {
-    include_str!("expected_failures.txt")
-        .lines()
-        .filter(|line| !line.is_empty() && !line.starts_with('#'))
+fn list_expected_failures(suite: &Suite) -> impl Iterator<Item = &'static str> {
+    suite.expected_failures.lines().filter(|line| !line.is_empty() && !line.starts_with('#'))
 }
 
 /// Runs the cases that match one of `patterns`, and returns the failures, which must be expected.
-fn run_cases(patterns: &[&str]) -> Vec<String> {
-    let surges = Vec::from_iter(list_surges().into_iter().flat_map(Surge::list_sizes));
-    let attacks = list_attacks();
+fn run_cases(suite: &Suite, patterns: &[&str]) -> Vec<String> {
+    let surges = Vec::from_iter((suite.list_surges)().into_iter().flat_map(Surge::list_sizes));
+    let attacks = (suite.list_attacks)();
     let mut cases = Vec::<(String, Box<dyn Fn() -> Verdict + Sync>)>::new();
     for (size, surge) in &surges {
         for meter in MeterSettings::list_combinations() {
@@ -149,7 +161,8 @@ fn run_cases(patterns: &[&str]) -> Vec<String> {
             (outcome != "ok").then(|| format!("{outcome}/{name}"))
         })
         .collect();
-    let is_expected = |name: &str| list_expected_failures().any(|it| matches_pattern(name, it));
+    let is_expected =
+        |name: &str| list_expected_failures(suite).any(|it| matches_pattern(name, it));
     let unexpected = Vec::from_iter(failures.iter().filter(|name| !is_expected(name)));
     assert!(unexpected.is_empty(), "not in expected_failures.txt: {unexpected:#?}");
     failures
@@ -157,33 +170,38 @@ fn run_cases(patterns: &[&str]) -> Vec<String> {
 
 #[test]
 fn legitimate_sources_get_no_vote() {
-    run_cases(&["surge/*/*/none/1000/10-5", "surge/*/x1/none/4096/60-60,sflow/in"]);
+    run_cases(&SUITE, &["surge/*/*/none/1000/10-5", "surge/*/x1/none/4096/60-60,sflow/in"]);
 }
 
 #[test]
 fn only_attack_sources_get_votes_during_a_surge() {
-    run_cases(&["attack/*/x1/*/1000/10-5/in"]);
+    run_cases(&SUITE, &["attack/*/x1/*/1000/10-5/in"]);
 }
 
 #[test]
 fn sources_that_used_the_target_before_get_votes() {
-    run_cases(&["established/no_surge/x1/*/1000,4096/10-5,60-60"]);
+    run_cases(&SUITE, &["established/no_surge/x1/*/1000,4096/10-5,60-60"]);
 }
 
 #[test]
 fn pulses_that_move_between_members_are_released() {
-    run_cases(&["pulses/no_surge/x1/*/1000/*/in"]);
+    run_cases(&SUITE, &["pulses/no_surge/x1/*/1000/*/in"]);
 }
 
 #[test]
 #[ignore = "takes about 25 minutes of CPU time unless SURGE_CASES selects other cases"]
 fn full_matrix_has_the_expected_failures() {
+    check_full_matrix(&SUITE, &FULL_MATRIX);
+}
+
+/// Runs the cases of `SURGE_CASES`, or else checks that `patterns` give exactly the expected failures.
+fn check_full_matrix(suite: &Suite, patterns: &[&str]) {
     if let Ok(pattern) = std::env::var("SURGE_CASES") {
-        run_cases(&[&pattern]);
+        run_cases(suite, &[&pattern]);
         return;
     }
-    let failures = run_cases(&FULL_MATRIX);
+    let failures = run_cases(suite, patterns);
     let has_failure = |pattern: &str| failures.iter().any(|name| matches_pattern(name, pattern));
-    let obsolete = Vec::from_iter(list_expected_failures().filter(|it| !has_failure(it)));
+    let obsolete = Vec::from_iter(list_expected_failures(suite).filter(|it| !has_failure(it)));
     assert!(obsolete.is_empty(), "remove from expected_failures.txt: {obsolete:#?}");
 }

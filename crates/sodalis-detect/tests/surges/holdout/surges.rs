@@ -111,9 +111,10 @@ pub fn list_surges() -> Vec<Surge> {
         ("victim_backscatter", 0.0, 0.0, (Block(PROVIDER, 1), 25565..=25565),
             (Block([77, 0, 0, 0], 65_536), UNPRIVILEGED), 150, Segment(SYN | ACK)),
     ];
-    let surges = rows.map(|(name, baseline_fraction, ramp_seconds, remote, local, amount, pattern)| {
-        let peak = Workload { remote, local, amount: f64::from(amount), pattern };
-        Surge { name, baseline_fraction, ramp_seconds, peak }
-    });
+    let surges =
+        rows.map(|(name, baseline_fraction, ramp_seconds, remote, local, amount, pattern)| {
+            let peak = Workload { remote, local, amount: f64::from(amount), pattern };
+            Surge { name, baseline_fraction, ramp_seconds, peak }
+        });
     catalog::list_surges().into_iter().filter(|it| it.name == "no_surge").chain(surges).collect()
 }
