@@ -71,8 +71,7 @@ impl ShareStore {
         let components = match caller.party {
             // The transport names the group but not its operator, and only one may get the components.
             Party::Group(group)
-                if group != self.context.group
-                    && consortium.has_two_operators(group, consortium.get_start_millis(epoch)) =>
+                if group != self.context.group && consortium.has_two_operators(group, epoch) =>
             {
                 return Err(CallError::Unauthorized(format!(
                     "group {group} is changing its operator"
