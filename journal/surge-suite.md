@@ -117,3 +117,38 @@ The corrections between these commits therefore removed false votes at the cost 
 Each case has one seed, one exporter and only IPv4. Records enter the detector directly, without a decoder, and releases
 are computed from votes, without a cluster. Attacks cause no loss and draw no replies. The members draw different peers
 for `gre_diversion` and `video_contribution`, so those two are hardly ever released; `shared_gre_diversion` has common peers.
+
+## Holdout
+
+After the rules had been tuned until every case above passed, a second author wrote 30 other surges and 13 attacks in
+[`holdout/`](../crates/sodalis-detect/tests/surges/holdout/mod.rs). That author knew the harness and the goals of the
+redesign, but not the rules. The scenarios were committed before their first run, and none was changed afterwards.
+
+| Report, read as a search excerpt | Kinds |
+| --- | --- |
+| Solana issues [26789](https://github.com/solana-labs/solana/issues/26789), in which a data centre's mitigation blackholes validators, and [12409](https://github.com/solana-labs/solana/issues/12409) | `validator_gossip`; `validator_start` is a one-way variant |
+| Fortinet: its UDP flood rule drops [Teams](https://community.fortinet.com/t5/FortiGate/Technical-Tip-Using-Microsoft-Teams-with-DOS-Policy/ta-p/251599) meetings | `office_meeting` |
+| [FastNetMon issue 566](https://github.com/pavel-odintsov/fastnetmon/issues/566): a download counts as a SYN flood | `game_update` |
+| [ZeroTier issue 167](https://github.com/zerotier/ZeroTierOne/issues/167): NAT traversal counts as a scan | `nat_hole_punching` |
+| [Maltrail issue 19359](https://github.com/stamparm/maltrail/issues/19359): an uptime monitor counts as a scan | `uptime_check_retries` |
+| [Parity issue 2478](https://github.com/openethereum/parity-ethereum/issues/2478): a restarted node counts as a scan | `stale_peer_dialing` |
+
+The other 23 kinds and all attacks come from the author's knowledge of the protocols. All rates are estimates.
+
+The first run used the rules of commit 2682b1ef, and 337 of 2,655 cases failed. At `x1`, 6 of the 30 kinds got votes and 3
+were released. At `x5`, 7 got votes and all 7 were released.
+
+| Surge | x1: votes / released, of 26 | x5: votes / released, of 24 | Outbound records prevent the votes |
+| --- | --- | --- | --- |
+| `validator_gossip` | 13 / 13 | 12 / 12 | Yes |
+| `validator_start` | 10 / 8 | 16 / 16 | No |
+| `snmp_polling` | 13 / 9 | 14 / 12 | In all but 2 cases |
+| `ping_monitor` | 1 / 0 | 12 / 8 | Yes |
+| `game_server_census` | 0 | 8 / 8 | Yes |
+| `traceroute_survey` | 11 / 0 | 24 / 24 | No; its probes, which go to other hosts, are not modelled |
+| `uptime_check_retries` | 4 / 0 | 16 / 8 | No |
+
+- Of 949 attack cases, 83 missed the attack. `quic_initial_flood` got no vote in any of its 73. Eight misses were at an
+  interval of 4,096, and in two a surge hid `game_query_flood`. Legitimate sources got votes in 45 cases.
+- Of 156 cases of pulses, 57 were missed: 12 of `quic_initial_flood`, 34 others at an interval of 4,096, and 11 floods of
+  long flows with an active timeout of 60 s. Those 11 got votes, but the three members' votes did not overlap enough.
