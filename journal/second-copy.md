@@ -52,3 +52,19 @@ across connections. So they start only when the epoch stalls: 1 s without a mani
 - 0.6 s was too short. A gateway in the late slot made every node copy while that gateway uploaded.
 - A fixed 3 s was too short at 400 members, where a healthy epoch takes about that long. The copies doubled the
   intake of an epoch that was already slow. The delay now grows by 12 ms a member.
+
+## Cheaper copies
+
+The agreement of 0.4.0 and its larger upload left two simulated latency tests without margin. The uploads and their copies already filled the links, and the
+evaluation had no round to spare, so only the bytes before the manifest could shrink. Times are virtual, with three groups of three nodes at 580 Mbit/s.
+
+| Change | Case | Before | After |
+| --- | --- | ---: | ---: |
+| Among three groups, a certificate needs only one of the two groups with the explicit component. Each sends the copies for half of its members first. | A healthy epoch of 10 members | 1,000 ms | 955 ms |
+| That, and a gateway no longer resends an accepted shard to its standby | The worst of 12 losses of a leader, 15 members | 1,990 ms | 1,880 ms |
+| A durable copy names the shard that the standby has in memory, and does not send it again | See [the faulty group](agreement.md#a-faulty-group-on-real-nodes) | | |
+
+A deferred copy starts as soon as the urgent ones have ended or stalled, so a faulty group delays no certificate by more than 0.2 s.
+
+Among four groups, one holder of the explicit component could omit its copy, because every certificate includes a second holder. That would save a quarter of
+a primary's received bytes. It was not built, because shares would no longer survive the loss of a group, a node and a gateway together.

@@ -1,7 +1,9 @@
 //! The agreement among the groups, on real nodes, with a faulty group or restarts from old disks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::DeliverMessages;
@@ -9,13 +11,14 @@ use sodalis_net::Message;
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet};
 use sodalis_protocol::liveness::{GroupReport, Turn};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{GroupId, GroupSet, Party, PerGroup};
 use sodalis_simulation::cluster::false_claims::Claim;
 use sodalis_simulation::cluster::faulty_group::{Misbehavior, run_misbehaviors};
 use sodalis_simulation::cluster::scenarios::start_cluster;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
-use sodalis_simulation::world::{Envelope, alter_body, run_simulation};
+use sodalis_simulation::faults::Fault;
+use sodalis_simulation::world::{Envelope, Process, alter_body, run_simulation};
 
 fn check_misbehaviors(groups: GroupSet, combinations: &[&[Misbehavior]]) {
     combinations.par_iter().enumerate().for_each(|(seed, misbehaviors)| {
@@ -112,6 +115,36 @@ fn fenced_groups_publish_the_manifest_that_was_decided_before_their_restart() {
     });
 }
 
+/// Two groups vote for the result, and the epoch stays open until the third returns after 45 s.
+#[test]
+fn shares_that_have_expired_do_not_count_as_lost() {
+    let report = run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(
+            &world,
+            ClusterShape { learner_count: 1, ..ClusterShape::SMALLEST },
+        );
+        let (epoch, voters) = (TestConsortium::FIRST_EPOCH, &cluster.nodes.b[..3]);
+        world.set_interceptor(|envelope, _| {
+            let is_report = envelope.method == "evaluation.report.v1";
+            Duration::from_secs(u64::from(
+                is_report && envelope.sender.identity.party == Party::Group(GroupId::B),
+            ))
+        });
+        let has_voted = || {
+            let state = cluster.find_node(&cluster.nodes.a[0]).map(|node| node.get_state());
+            state.is_some_and(|it| {
+                it.get_open_epochs().get(&epoch).is_some_and(|it| it.vote.is_some())
+            })
+        };
+        world.wait_until(Duration::from_secs(15), has_voted).await.unwrap();
+        let duration = Duration::from_secs(45);
+        join_all(voters.iter().map(|voter| Fault::PowerLoss.inject_into(voter, duration))).await;
+        let next_epoch = cluster.get_current_epoch() + 1;
+        cluster.check_promises(next_epoch..next_epoch + 1).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
 /// Expects three complete epochs from four groups, while `alter_message` sees the messages between them.
 fn check_altered_messages(
     alter_message: impl Fn(&Envelope, [GroupId; 2], &mut Message) + Send + Sync + 'static,
@@ -147,6 +180,34 @@ fn group_that_makes_two_others_take_themselves_for_the_spare_fails_no_epoch() {
             });
         }
     });
+}
+
+/// Each invented voter has a machine that accepts connections.
+#[test]
+fn group_that_claims_hundreds_of_voters_causes_bounded_traffic() {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        let mut voters = create_roster(250, &[]).nodes;
+        for node in &mut voters {
+            node.is_voter = true;
+            let program = async |it: Arc<Process>| it.serve_requests(it.create_router());
+            world.add_machine(Party::Group(GroupId::D), node.name.clone(), program).start_process();
+        }
+        world.set_interceptor(move |envelope, message| {
+            if envelope.sender.identity.party == Party::Group(GroupId::D)
+                && (envelope.method, envelope.is_response) == (StatementSet::METHOD, false)
+            {
+                alter_body(message, |set: &mut StatementSet| {
+                    Arc::make_mut(&mut set.roster).nodes.extend_from_slice(&voters)
+                });
+            }
+            Duration::ZERO
+        });
+        let first_epoch = TestConsortium::FIRST_EPOCH;
+        cluster.check_promises(first_epoch..first_epoch + 2).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
 
 #[test]
