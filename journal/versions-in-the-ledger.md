@@ -7,7 +7,7 @@ Until 0.3.0, a version existed once every operator had signed it, and each proce
 among them [a fork](bug-two-handovers-fork-history.md) and [a removed member that counted again](bug-restore-undoes-version.md).
 
 Now only a ledger entry creates a version, which governs from one window later. [The manual](../docs/internals/configuration-history.md) has the rules.
-The version store shrank from 1,238 lines to about 290.
+The version store shrank from 1,211 lines to 278.
 
 ## Where the code differs from the first design
 
@@ -35,10 +35,12 @@ A roster's generation no longer contains the version. Only its upper limit still
 | Scenario with a faulty group that has both rival proposals | Groups | Views | States |
 | --- | --- | --- | --- |
 | One honest group knows a proposal | 3 | 2 | 7,643 |
+| The same, and no epoch may fail | 4 | 2 | 122,432 |
 | The honest groups have different proposals | 3 | 2 | 17,049 |
-| The same | 4 | 1 | 5,642 |
+| The honest groups have different proposals | 4 | 1 | 5,642 |
 | Two epochs | 3 | 1 | 40,720 |
 
 Two epochs with two views did not finish in a minute, so only random walks cover them. The window's end is 17 epochs away, which no exhaustive search reaches.
 Separate walks go there with real signatures, from three groups to four. Their faulty group runs as two copies of the honest code with different proposals.
 The checks found no violation in the product.
+Random walks caught the planted bugs `version-in-any-epoch`, `version-without-parent` and `wide-window`. The search of two epochs missed the first two, which need a faulty leader and so a second view.
