@@ -74,11 +74,6 @@ impl Ingest {
     fn check_epoch_window(&self, state: &GroupState, epoch: Epoch) -> Result<(), CallError> {
         let (consortium, now_millis) =
             (self.context.get_consortium(), self.context.get_group_millis()?);
-        if !self.context.get_tenure().contains(epoch) {
-            return Err(CallError::Unavailable(format!(
-                "this operator does not run its group in epoch {epoch}"
-            )));
-        }
         let vote_deadline_ms = consortium.get_configuration(epoch).timing.vote_deadline_ms;
         let millis_since_close = now_millis.saturating_sub(consortium.get_close_millis(epoch));
         let cause = if epoch > consortium.get_epoch_at(now_millis) + 1
@@ -86,6 +81,8 @@ impl Ingest {
             || state.is_far_past_seals(self.context.group, epoch, &consortium)
         {
             "is not open yet"
+        } else if !self.context.get_tenure().contains(epoch) {
+            "is outside this operator's tenure of its group"
         } else if millis_since_close > vote_deadline_ms {
             "is past its vote deadline"
         } else if self.context.are_shares_obsolete(state, epoch)
