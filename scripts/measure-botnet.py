@@ -188,7 +188,6 @@ class Benchmark:
 
     def start_firewall_bouncer(self) -> int:
         """It fills a set that no rule uses, so that only the gateway's table drops packets."""
-        token = (self.directory / "cluster/gateways/m01/data/api-read-token").read_text().strip()
         table = {"enabled": True, "table": "crowdsec", "chain": "crowdsec"}
         config = {
             "mode": "nftables",
@@ -196,7 +195,7 @@ class Benchmark:
             "pid_dir": str(self.outputs),
             "log_mode": "stdout",
             "api_url": "http://{}:{}/".format(*self.address),
-            "api_key": token,
+            "api_key": "a test cluster needs none",
             "nftables": {"ipv4": table | {"set-only": True}, "ipv6": {"enabled": False}},
         }
         declaration = "table crowdsec { set crowdsec-blacklists { type ipv4_addr; flags timeout; }; }"
