@@ -24,6 +24,8 @@ use crate::backup::records::{copy_records, fetch_unsaved_records};
 use crate::backup::results::import_results;
 use crate::gateway_client::send_request;
 
+const REFUSED_HISTORY_FILE: &str = "consortium.refused.toml";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -173,6 +175,11 @@ impl Backup {
         let history = VersionStore::open_on_host(host.clone(), known.clone())?.get_history();
         extend_history(&history, |saved| saved.create_extension(known.get_versions()))?;
         let get_history = || history.borrow().clone();
+        if let Some(accepted) = self.remove_refused_versions(&get_history()).await {
+            let previous = history.send_replace(Arc::new(accepted)).encode_file();
+            write_durably(&*host.get_disk(), REFUSED_HISTORY_FILE, &[previous.as_bytes()])?;
+            println!("the history with a version that no group uses is in {REFUSED_HISTORY_FILE}");
+        }
         let save_history = || {
             let history = get_history().encode_file();
             write_durably(&*host.get_disk(), STORED_CONSORTIUM_FILE, &[history.as_bytes()])
@@ -203,6 +210,25 @@ impl Backup {
         }
         println!("{directory} has the results before epoch {end_epoch}");
         Ok(())
+    }
+
+    /// Returns `history` without the versions that release 0.3.0 saved and its groups then refused, if it
+    /// has any. Unless most groups answer, the history of the local process decides.
+    async fn remove_refused_versions(&self, history: &Consortium) -> Option<Consortium> {
+        let (connection, versions) = (&self.connection, history.get_versions());
+        if history.has_recorded_version() || versions.len() == 1 {
+            return None;
+        }
+        let survey = GroupSurvey::query_groups(connection).await;
+        let reported = Vec::from_iter(survey.list_statuses().map(|it| it.1.configuration_version));
+        let accepted_version = if reported.len() >= history.get_latest().get_quorums().failure {
+            reported.into_iter().max()?
+        } else {
+            let is_local = connection.data_directory.join(STORED_CONSORTIUM_FILE).exists();
+            is_local.then(|| connection.consortium.get_latest().version)?
+        };
+        let (accepted, refused) = versions.split_at_checked(accepted_version as usize)?;
+        refused.first().and_then(|_| Consortium::new(accepted.to_vec()).ok())
     }
 
     /// Takes from the gateway whatever `ledger` lacks before `end_epoch`.
