@@ -80,7 +80,8 @@ async fn begin_recovery(context: Arc<NodeContext>) -> Result<Epoch, CallError> {
         state.get_final_epochs().values().last().map(|it| it.entry.outcome.get_status());
     if context.check_health().is_ok() && last_status != Some(Status::Failed) {
         return Err(CallError::from_invalid_request(
-            "the group is healthy and its last epoch has a result, so there is nothing to recover",
+            "the group is healthy and its last epoch has a result, so there is nothing to recover yet; \
+             repeat this command if `sodalis status` fails",
         ));
     }
     let end_epoch = consortium.get_epoch_at(unix_millis).max(next_epoch + 1);
