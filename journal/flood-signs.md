@@ -34,6 +34,13 @@ copy that length, as it can use a VPN's port.
 - Counting samples instead of packets overstated a sender's data 32 times in an unsampled feed, whose single segments are subsampled.
 - Letting a large baseline rise by a sixteenth of itself, instead of a fixed amount, would let it catch up with a slowly growing flood.
 
+## The holdout
+
+A second catalog was then written without knowledge of these rules, and [7 of its 30 surges were released](surge-suite.md#holdout).
+Three rules followed from it: peers use adjacent ports on both sides, "time exceeded" is never listed, and QUIC packets that are all
+full are no conversation. The catalog's `expected_failures.txt` has what remains. Most of that is answers to requests of which the
+detector has no record.
+
 ## The memory limit
 
 The comparison with the reference passed at 80 MiB and failed at 48 MiB, without a mark. The secret limit on flood rows is as low as a

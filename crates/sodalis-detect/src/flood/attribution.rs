@@ -36,6 +36,8 @@ const MIN_REFLECTOR_COUNT: u32 = 64;
 const MIN_STREAM_PORT_REFLECTOR_COUNT: u32 = 256;
 /// The sources with one port below the ephemeral range from which none of them is blocked.
 const MIN_POSSIBLE_REFLECTOR_COUNT: u32 = 16;
+/// The peers of one application use a range of up to this many ports on both sides.
+const PEER_PORT_COUNT: u16 = 32;
 
 /// The size of a target. Traffic that floods a smaller target does not count for a larger one, so
 /// that the senders to its other addresses are spared.
@@ -350,7 +352,7 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, bool> {
 fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
     // Peers and VPN clients share a source port too, but they send to a port of their protocol.
     let find_key = |row: &FloodRow<F>| {
-        let is_peer = row.source_port == row.port
+        let is_peer = row.source_port.abs_diff(row.port) < PEER_PORT_COUNT
             || [row.source_port, row.port].into_iter().any(is_peer_port)
             || [row.source_port, row.port].into_iter().all(is_stream_port);
         (row.vector == Vector::Udp && !is_peer).then_some((row.destination, row.source_port))

@@ -40,7 +40,7 @@ pub enum Purpose {
     Connection,
     /// The payload of an unknown application or tunnel.
     Datagram,
-    /// The payload of a known VPN, media relay, game or peer-to-peer protocol.
+    /// The payload of a known VPN, media relay, game or peer-to-peer protocol, or the answer to a traceroute.
     Session,
 }
 
@@ -81,8 +81,10 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
     Some(match (record.protocol?, record.get_icmp_type()) {
         (TCP, _) => classify_tcp(record, record.get_ports()?),
         (UDP, _) => classify_udp(record.get_ports()?, get_packet_bytes(record)),
-        // Echo replies and error messages.
-        (ICMP, Some(0 | 3 | 4 | 5 | 11 | 12)) | (ICMPV6, Some(1..=4 | 129)) => {
+        // "Time exceeded" answers a traceroute, and no outbound record names its sender.
+        (ICMP, Some(11)) | (ICMPV6, Some(3)) => (Vector::IcmpReply, Purpose::Session),
+        // Echo replies and other error messages.
+        (ICMP, Some(0 | 3 | 4 | 5 | 12)) | (ICMPV6, Some(1 | 2 | 4 | 129)) => {
             (Vector::IcmpReply, Purpose::Answer)
         }
         (ICMP | ICMPV6, _) => (Vector::Icmp, Purpose::Control),

@@ -34,10 +34,10 @@ pub fn hash_peer(host: u64, own_prefix: u64) -> u32 {
 pub fn is_voluntary(record: &FlowRecord) -> bool {
     match classify_record(record) {
         Some((Vector::AckRst, _)) => get_packet_bytes(record) > MAX_EMPTY_SEGMENT_BYTES,
+        Some((Vector::IcmpReply, _)) | None => false,
         Some((_, purpose)) => {
             !matches!(purpose, Purpose::Amplified | Purpose::Answer | Purpose::Lookup)
         }
-        None => false,
     }
 }
 

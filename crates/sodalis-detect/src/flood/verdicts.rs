@@ -154,7 +154,10 @@ impl<F: AddressFamily> Case<'_, F> {
                 true
             }
             Purpose::Segment => sender.mixed_samples > 0.0 || has_mixed_lengths,
-            Purpose::Datagram => profile.port == Some(QUIC_PORT) && has_mixed_lengths,
+            // A QUIC connection has short packets after its full first ones.
+            Purpose::Datagram if profile.port == Some(QUIC_PORT) => {
+                has_mixed_lengths && profile.size < Size::Full
+            }
             // Clients keep retrying while their server is down, but not while it accepts their connections.
             Purpose::Control
                 if sender.connects_during_syns && self.reaches_rate(MAX_CLIENT_RATE) =>
