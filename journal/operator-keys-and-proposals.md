@@ -48,3 +48,5 @@ An unsigned proposal is invisible while its proposer's group is down. Every sign
 
 `PerGroup` always has `a`, `b` and `c`, as do share positions and stored formats. Only `d` can therefore be removed, and another operator leaves by
 handing its letter to the operator of `d`. Arbitrary sets of three would have touched every use, for a rare operation.
+
+Doing both in one version was a mistake: for 160 s, one operator was trusted as both groups. It now takes two versions.

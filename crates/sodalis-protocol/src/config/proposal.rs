@@ -150,6 +150,13 @@ impl Proposal {
         if proposed.base_version.is_some() {
             return Err("a proposal cannot have a base_version; propose it again".to_owned());
         }
+        // A successor is trusted from the record on. If it also ran d, it could receive every share.
+        if proposed.replaced_group.is_some()
+            && parent.groups.d.is_some()
+            && proposed.groups.d.is_none()
+        {
+            return Err("one version cannot both remove group d and replace a group".to_owned());
+        }
         let size = encode_value(proposed).len();
         if size > MAX_PROPOSAL_BYTES {
             return Err(format!(

@@ -135,6 +135,17 @@ fn three_operators_remove_the_fourth_group() {
 }
 
 #[test]
+fn version_cannot_both_remove_and_replace_a_group() {
+    let parent = create_parent(GroupSet::FOUR);
+    let mut proposal = create_proposal(&parent, &[A, B, D], |it| {
+        replace_operator(it);
+        it.groups.d = None;
+    });
+    proposal.sign(&create_key(10));
+    assert_refused(&proposal, &parent, "both remove group d and replace");
+}
+
+#[test]
 fn proposal_with_invalid_contents_is_refused() {
     let parent = create_parent(GroupSet::THREE);
     let cases: [(Change, &str); 10] = [

@@ -99,8 +99,8 @@ impl Changes {
         if let Some(id) = self.remove_group {
             ensure!(
                 id == GroupId::D,
-                "only group d can be removed; to remove the operator of group {id}, have the operator \
-                 of d create keys for {id}, and propose them with `--replace-group {id} --remove-group d`"
+                "only group d can be removed; to remove the operator of group {id}, name a \
+                 successor with `--replace-group {id}`"
             );
             groups[id].take().context("the consortium has no group d")?;
         }

@@ -161,7 +161,7 @@ fn rotation_gives_each_process_only_the_keys_of_its_role() {
 fn commands_name_the_cause_of_a_wrong_argument() {
     let guide = set_up_operators();
     for (arguments, cause) in [
-        ("propose --remove-group b --output proposal", "--replace-group b --remove-group d"),
+        ("propose --remove-group b --output proposal", "successor with `--replace-group b`"),
         ("propose --remove-group d --output proposal", "has no group d"),
         ("propose --replace-group c --output proposal", "needs its own signing_key"),
         ("propose --remove m9 --output proposal", "m9 is not a member"),
