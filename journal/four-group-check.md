@@ -61,6 +61,30 @@ The two slowest results had one cause. A primary was killed shortly before the c
 without it stopped again before the manifest, although the restarted group did not evaluate. The epoch then waited for the reports of a delay. A takeover now continues when its
 group returns. Results of about 2 s followed a missed first upload slot, because eight gateways build their sketches on the same four cores.
 
+## With versions in the ledger and one time estimator
+
+These runs used release builds and the same machines and traffic. In the round `group-and-version`, three operators submit a version while the fourth group is down.
+The versions changed no setting. Each started 160 s later, during other faults, so the last few of each run were only recorded. No run had a violation.
+
+| Commit | Seed | Epoch | Group faults | With a leader's loss | Versions | Published epochs | Healthy members included | p99 | Maximum |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | --- | ---: | ---: |
+| `2c09fe02` | 5 | 5 s | 36 | 9 | 9 | 89 of 89 | 712 of 712 | 3.2 s | 3.3 s |
+| `2682b1ef` | 7 | 10 s | 30 | 6 | 6 | 70 of 70 | 532 of 532 | 3.3 s | 3.3 s |
+| `3885cebd` | 8 | 5 s | 104 | 26 | 13 | 218 of 218 | 1,744 of 1,744 | 2.5 s | 2.5 s |
+
+The second run also had 12 faults of gateways. The values of `--max-downtime-ms` and `--max-offset-ms` were 2,000 and 2,000 in the first run, 1,500 and 1,200 in the second,
+and 1,500 and 1,300 in the third. The slow takeover had occurred in only 2 of 208 faults, so these maxima do not prove its fix.
+
+## Three groups
+
+Each run had one cycle on a release build, with the default sketch and detection settings, and found no violation. All failed and withheld epochs followed faults that three groups do not tolerate.
+
+| Commit | Seed | Rounds | Epoch | Faults of processes | Published | Withheld | Failed |
+| --- | ---: | --- | ---: | ---: | ---: | ---: | ---: |
+| `e90dd21f` | 3 | The default ones | 10 s | 25 | 13 | 3 | 0 |
+| `e90dd21f` | 4 | The default ones of `--namespaces` | 5 s | 112 | 48 | 0 | 3 |
+| `2c09fe02` | 6 | All seven optional ones, `site`, `power-loss`, `blackout` and `majority`, with two collectors a member | 5 s | 81 | 76 | 4 | 3 |
+
 ## The checker's planted bugs
 
 All seven were caught on a debug build of `e90dd21f`, and all seven control runs passed. Two now violate another promise. With `unsynced-log` and
