@@ -13,7 +13,7 @@ The first column is from `resident-memory-grows.py`, which pauses nodes and gate
 | mimalloc, which keeps freed pages for four hours | 179, 256 | 1,643 and 1,823 at epoch 36 |
 | The same, but blocks of 40 MiB or more go to the system's allocator, and a selection copies no list | | 1,645 and 1,862 at epoch 44 |
 | jemalloc with its defaults | 139, 137 | 1,204 and 1,692 |
-| **jemalloc with one arena, huge pages and a decay of 60 s, and a selection copies no list** | TUNED | 1,299 and 1,448 |
+| **jemalloc with one arena, huge pages and a decay of 60 s, and a selection copies no list** | 116, 126 | 1,299 and 1,448 |
 
 A heap profile showed that a few vectors of 100 to 320 MiB are most of the live heap: the pending address history, the list, and a copy of the list from which an output selected its strongest entries. We guessed that retaining such blocks caused the waste, and wrote the second option. It gained nothing. Where mimalloc's surplus lies was not found.
 
@@ -28,4 +28,4 @@ These are three alternating runs of `sodalis benchmark --members 40 --epochs 6 -
 | Close to result, p99, ms | 685, 671, 847 | 733, 909, 731 |
 | A group's CPU-seconds in an epoch | 2.94, 2.89, 3.37 | 3.13, 3.58, 3.18 |
 
-So jemalloc costs about 7% of both. Flat memory decided it. The build also needs `make`. The examples that time single crates still use mimalloc.
+So jemalloc costs about 7% of both. Memory decided it. The chosen options still grew by 9% in those two minutes, and no soak of hours has run. The build also needs `make`. The examples that time single crates still use mimalloc.

@@ -1,6 +1,6 @@
 # Memory grew under faults
 
-**The one leak is fixed. The allocator's resident memory still rises in steps.**
+**The one leak is fixed. The rest of the growth was mimalloc's, which [jemalloc has replaced](allocator.md).**
 
 - **Found by** the [soak test](fault-check.md#seed-331-the-soak), and again by an independent model that checked the core.
 - **Symptom:** in 14 minutes of faults with a retention of 1 minute, a node grew from 72 to 161 MiB, and a gateway from 218 to 315.

@@ -206,7 +206,7 @@ fn gateway_that_was_suspended_at_the_close_uses_the_late_slot() {
 }
 
 #[test]
-fn gateway_that_restarts_after_the_close_resends_its_submission_or_abstains_at_once() {
+fn gateway_that_restarts_after_the_close_resends_its_header_or_abstains_at_once() {
     for (seed, crash_millis) in (0..).zip([1, 99, 150, 240, 246, 248, 250, 252, 256, 270, 700]) {
         run_simulation(seed, async |world| {
             let fixture = Fixture::start_servers(&world, |_| {});

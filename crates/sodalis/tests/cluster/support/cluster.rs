@@ -127,6 +127,9 @@ impl TestCluster {
         wait_until("the processes have ended before the next close", || {
             let closed_epoch = self.get_current_epoch();
             self.wait_for_result(closed_epoch);
+            if self.get_current_epoch() > closed_epoch + 1 {
+                return None;
+            }
             names.iter().for_each(|name| self.kill_process(name));
             if self.get_current_epoch() == closed_epoch + 1 {
                 return Some(());
