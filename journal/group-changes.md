@@ -34,3 +34,12 @@ These rules bind only honest operators. Two more limit a malicious predecessor o
 
 While both are trusted, either can send rosters in the group's name, and so disturb the group or attract its uploads. The pair
 then counts as the one faulty group.
+
+## Results
+
+`scripts/check-lifecycle.py` ran once, with an optimized development build on 4 cores: 6 members with 100,000 records a second each,
+and default settings. The epoch of the upgrade was withheld. The 67 epochs after it were published with every member, each with its
+scanner of three members and without its scanner of two. Every gateway's ledger verified from the first entry, which 0.3.0 had signed.
+
+That run's logs showed gateways trying the successor's endpoints while the predecessor was down. The successor refused shares, but a
+poll without shares still got its roster, to which a later upload would have gone. It now refuses every poll outside its tenure.

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use sodalis_net::Peer;
 use sodalis_protocol::GroupId::{A, B, C, D};
+use sodalis_protocol::member_api::{GetGroupStatus, Submit};
+use sodalis_protocol::submission::SubmissionHeader;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, GroupSet};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterShape, create_consortium};
 use sodalis_simulation::world::run_simulation;
 
@@ -97,6 +100,35 @@ fn running_operator_hands_over_its_group_and_then_reports_that_it_is_retired() {
             assert!(old_nodes.iter().all(|node| !node.is_ready()));
             cluster.wait_for_all_groups().await;
         });
+    });
+}
+
+/// A gateway sends its shares to the newest roster that it gets.
+#[test]
+fn successor_gives_gateways_no_roster_in_the_epochs_of_its_predecessor() {
+    check_every_epoch(GroupSet::FOUR, async |cluster| {
+        cluster.record_group_change(Some(D), false, [A, B, C]).await;
+        cluster.start_new_operator(D);
+        cluster.wait_for_group(D).await;
+        let (consortium, epoch) = (cluster.get_consortium(), cluster.get_current_epoch());
+        let header = SubmissionHeader {
+            epoch,
+            member: TestConsortium::get_member_name(0),
+            configuration_hash: consortium.get_configuration_hash(epoch),
+            gap: None,
+            shard_ids: Vec::new(),
+        };
+        let header = TestConsortium { consortium }.sign_statement(header);
+        let poll = Submit { has_shares: false, ..Submit::new(header.into()) };
+        let client = cluster.gateways[0].get_process().unwrap().create_client();
+        let peer = Peer { party: Party::Group(D), address: cluster.nodes[D][0].address.clone() };
+        let timeout = Duration::from_secs(1);
+        for response in [
+            client.call_rpc(&peer, &GetGroupStatus, timeout).await.map(drop),
+            client.call_rpc(&peer, &poll, timeout).await.map(drop),
+        ] {
+            assert!(response.unwrap_err().to_string().contains("this operator does not run"));
+        }
     });
 }
 

@@ -69,10 +69,6 @@ pub fn start_evaluation(
     registry.register("evaluation_attempts", help, evaluation.attempts.clone());
     let help = "Shards whose evaluation by a triple ended with a failed check or too many attempts";
     registry.register("evaluation_failures", help, evaluation.failures.clone());
-    for triple in context.get_consortium().get_groups().list_triples() {
-        // A counter that starts at 1 would show no increase.
-        evaluation.get_failure_counter(triple);
-    }
     tasks.spawn(evaluation.supervise_sessions());
 }
 

@@ -118,6 +118,7 @@ impl Evaluation {
         let mut consortiums = self.context.consortium.clone();
         let mut views = self.context.liveness.watch_view();
         let mut epochs = BTreeMap::<Epoch, EpochTasks>::new();
+        let mut known_groups = None;
         if statuses.wait_for(|status| status.is_caught_up).await.is_err() {
             return;
         }
@@ -125,6 +126,11 @@ impl Evaluation {
             let state = states.borrow_and_update().clone();
             let consortium = consortiums.borrow_and_update().clone();
             let view = views.borrow_and_update().clone();
+            let groups = consortium.list_groups_from(state.get_head().next_epoch);
+            if known_groups.replace(groups) != Some(groups) {
+                // A counter that starts at 1 would show no increase.
+                groups.list_triples().for_each(|triple| drop(self.get_failure_counter(triple)));
+            }
             let epoch_length = Duration::from_secs(consortium.get_latest().timing.epoch_seconds);
             let lead_time = SESSION_LEAD_TIME.min(epoch_length / 2);
             let active_epochs = self.list_active_epochs(&state, &consortium, lead_time);

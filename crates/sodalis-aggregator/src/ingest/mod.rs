@@ -70,15 +70,18 @@ pub fn start_ingest(
 }
 
 impl Ingest {
+    fn check_own_epoch(&self, epoch: Epoch) -> Result<(), CallError> {
+        let create_error = || {
+            CallError::Unavailable(format!("this operator does not run its group in epoch {epoch}"))
+        };
+        self.context.get_tenure().contains(epoch).then_some(()).ok_or_else(create_error)
+    }
+
     /// Bounds the number of epochs for which a member can have shares stored.
     fn check_epoch_window(&self, state: &GroupState, epoch: Epoch) -> Result<(), CallError> {
         let (consortium, now_millis) =
             (self.context.get_consortium(), self.context.get_group_millis()?);
-        if !self.context.get_tenure().contains(epoch) {
-            return Err(CallError::Unavailable(format!(
-                "this operator does not run its group in epoch {epoch}"
-            )));
-        }
+        self.check_own_epoch(epoch)?;
         let vote_deadline_ms = consortium.get_configuration(epoch).timing.vote_deadline_ms;
         let millis_since_close = now_millis.saturating_sub(consortium.get_close_millis(epoch));
         let cause = if epoch > consortium.get_epoch_at(now_millis) + 1

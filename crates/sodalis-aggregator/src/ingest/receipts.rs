@@ -36,6 +36,7 @@ impl Ingest {
             return Err(CallError::Unauthorized(cause));
         }
         let (context, state) = (&self.context, self.context.get_current_state()?);
+        self.check_own_epoch(header.epoch)?;
         let id = header.compute_digest(&context.get_consortium());
         if let Some(answer) = self.find_answer(&state, &header, id, Phase::Receiving) {
             return self.create_response(&header, id, answer);
