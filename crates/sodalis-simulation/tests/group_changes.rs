@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use sodalis_net::Peer;
+use sodalis_net::{CallError, Peer};
 use sodalis_protocol::GroupId::{A, B, C, D};
 use sodalis_protocol::member_api::{GetGroupStatus, Submit};
 use sodalis_protocol::submission::SubmissionHeader;
@@ -110,7 +110,9 @@ fn successor_gives_gateways_no_roster_in_the_epochs_of_its_predecessor() {
         cluster.record_group_change(Some(D), false, [A, B, C]).await;
         cluster.start_new_operator(D);
         cluster.wait_for_group(D).await;
-        let (consortium, epoch) = (cluster.get_consortium(), cluster.get_current_epoch());
+        // The run ends before the gateway makes its own submission for this epoch.
+        let (consortium, epoch) = (cluster.get_consortium(), cluster.get_current_epoch() + 5);
+        assert!(epoch < consortium.get_latest().first_epoch);
         let header = SubmissionHeader {
             epoch,
             member: TestConsortium::get_member_name(0),
@@ -127,7 +129,7 @@ fn successor_gives_gateways_no_roster_in_the_epochs_of_its_predecessor() {
             client.call_rpc(&peer, &GetGroupStatus, timeout).await.map(drop),
             client.call_rpc(&peer, &poll, timeout).await.map(drop),
         ] {
-            assert!(response.unwrap_err().to_string().contains("this operator does not run"));
+            assert!(matches!(response, Err(CallError::Unavailable(_))), "{response:?}");
         }
     });
 }

@@ -36,7 +36,10 @@ impl Ingest {
             return Err(CallError::Unauthorized(cause));
         }
         let (context, state) = (&self.context, self.context.get_current_state()?);
-        self.check_own_epoch(header.epoch)?;
+        // Another operator's epoch is refused before the caller can learn this operator's roster.
+        if !context.get_tenure().contains(header.epoch) {
+            self.check_epoch_window(&state, header.epoch)?;
+        }
         let id = header.compute_digest(&context.get_consortium());
         if let Some(answer) = self.find_answer(&state, &header, id, Phase::Receiving) {
             return self.create_response(&header, id, answer);
