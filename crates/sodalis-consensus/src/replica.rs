@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::vote::RaftLeaderId;
 use parking_lot::Mutex;
@@ -107,6 +108,11 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn get_status(&self) -> ReplicaStatus {
         self.node.status.borrow().clone()
+    }
+
+    /// Returns how long the current write to the log has taken, if there is one.
+    pub fn find_write_duration(&self) -> Option<Duration> {
+        self.node.log_store.lock().as_ref()?.find_write_duration()
     }
 
     pub fn watch_status(&self) -> watch::Receiver<ReplicaStatus> {

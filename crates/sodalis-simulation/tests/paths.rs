@@ -254,6 +254,19 @@ fn peer_that_is_slow_or_dead_on_every_path_gets_no_second_copy() {
 
 #[test]
 fn caller_with_a_lossy_link_of_its_own_asks_few_forwarders() {
+    let mean_count = count_forwarder_requests(Fault::Slow(Slowness::Loss, 50.0), usize::MAX);
+    assert!(mean_count < 60, "{mean_count} requests to forwarders in 30 s");
+}
+
+/// The nodes that it does not call never stall, and so remain candidates.
+#[test]
+fn caller_with_a_delayed_link_of_its_own_asks_few_forwarders() {
+    let mean_count = count_forwarder_requests(Fault::Slow(Slowness::Delay, 110.0), 2);
+    assert!(mean_count < 10, "{mean_count} requests to forwarders in 30 s");
+}
+
+/// Returns the mean for a caller that has `fault`, and calls `node_count` nodes of each group.
+fn count_forwarder_requests(fault: Fault, node_count: usize) -> usize {
     let total = std::cell::Cell::new(0);
     run_as_member(async |network| {
         let call_node = async |node: &Arc<Machine>| {
@@ -263,18 +276,17 @@ fn caller_with_a_lossy_link_of_its_own_asks_few_forwarders() {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        let nodes = network.nodes.iter_by_group().flat_map(|(_, nodes)| nodes);
-        let loss = Fault::Slow(Slowness::Loss, 50.0);
+        let nodes =
+            network.nodes.iter_by_group().flat_map(|(_, nodes)| nodes.iter().take(node_count));
         tokio::select! {
-            () = loss.inject_into(&network.caller[0], Duration::from_secs(30)) => {}
+            () = fault.inject_into(&network.caller[0], Duration::from_secs(30)) => {}
             _ = futures::future::join_all(nodes.map(call_node)) => {}
         }
         let traffic = network.caller[0].world.get_traffic();
         let probes = traffic.values().filter_map(|by_method| by_method.get(ProbeTarget::METHOD));
         total.set(total.get() + probes.map(|it| it.call_count).sum::<usize>());
     });
-    let mean_count = total.get() / SEED_COUNT as usize;
-    assert!(mean_count < 60, "{mean_count} requests to forwarders in 30 s");
+    total.get() / SEED_COUNT as usize
 }
 
 #[test]

@@ -168,6 +168,31 @@ fn node_with_a_hung_disk_stays_out_on_busy_cores() {
 }
 
 #[test]
+fn group_whose_log_writes_hang_is_unhealthy_although_later_writes_succeed() {
+    let start_cluster = |world: &World| {
+        world.set_groups(GroupSet::FOUR);
+        start_small_cluster(world)
+    };
+    check_cluster(start_cluster, async |cluster| {
+        let nodes = cluster.nodes.a.iter();
+        let faults =
+            nodes.clone().map(|it| Fault::HungDisk.inject_into(it, Duration::from_millis(100)));
+        let check = async {
+            join_all(faults).await;
+            sleep(Duration::from_secs(3)).await;
+            assert!(nodes.clone().all(|node| !node.is_ready()));
+        };
+        tokio::select! {
+            biased;
+            () = check => {}
+            () = cluster.set_maintenance(GroupId::A, false) => panic!("the log accepts records"),
+        }
+        let epoch = cluster.get_current_epoch() + 2;
+        epoch..epoch + 1
+    });
+}
+
+#[test]
 fn node_whose_clock_may_be_outside_the_certificates_is_out_until_it_is_corrected() {
     check_cluster(start_small_cluster, async |cluster| {
         let node = find_node(cluster, GroupId::A, true);

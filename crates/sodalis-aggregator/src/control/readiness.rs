@@ -36,7 +36,7 @@ pub enum ReadinessError {
 impl NodeContext {
     /// Only meaningful once the replica has caught up.
     pub fn check_readiness(&self) -> Result<(), ReadinessError> {
-        self.disk_probe.check_disk()?;
+        self.disk_probe.check_disk(self.replica.find_write_duration())?;
         self.client.check_expiry()?;
         self.check_past_versions()?;
         let consortium = self.get_consortium();

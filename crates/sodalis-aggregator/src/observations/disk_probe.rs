@@ -54,8 +54,10 @@ impl DiskProbe {
         }
     }
 
-    pub fn check_disk(&self) -> Result<(), DiskError> {
-        if self.start_time.lock().is_some_and(|time| time.elapsed() > DISK_WRITE_TIMEOUT) {
+    /// A write to the Raft log, which has taken `log_write_duration`, can hang although probes pass.
+    pub fn check_disk(&self, log_write_duration: Option<Duration>) -> Result<(), DiskError> {
+        let probe_duration = self.start_time.lock().map(|time| time.elapsed());
+        if probe_duration.max(log_write_duration) > Some(DISK_WRITE_TIMEOUT) {
             return Err(DiskError::Hung);
         }
         self.error.borrow().clone().map_or(Ok(()), |error| Err(DiskError::Failed(error)))

@@ -38,6 +38,8 @@ pub struct LogStore {
     node_id: NodeId,
     contents: Arc<Mutex<Contents>>,
     writer: mpsc::UnboundedSender<WriterRequest>,
+    /// Of the transaction in progress.
+    write_start_time: Arc<Mutex<Option<Instant>>>,
 }
 
 impl LogStore {
@@ -50,8 +52,17 @@ impl LogStore {
         let (database, contents) =
             host.run_blocking(move || Database::open_on_disk::<S>(&*disk)).await?;
         let (writer, requests) = mpsc::unbounded_channel();
-        let writer_task = tokio::spawn(run_writer(host, Arc::new(database), requests));
-        Ok((Self { node_id, contents: Arc::new(Mutex::new(contents)), writer }, writer_task))
+        let write_start_time = Arc::new(Mutex::new(None));
+        let writer_task =
+            tokio::spawn(run_writer(host, Arc::new(database), requests, write_start_time.clone()));
+        Ok((
+            Self { node_id, contents: Arc::new(Mutex::new(contents)), writer, write_start_time },
+            writer_task,
+        ))
+    }
+
+    pub fn find_write_duration(&self) -> Option<Duration> {
+        self.write_start_time.lock().map(|time| time.elapsed())
     }
 
     /// Makes the writer task end after the changes that are already queued.
@@ -112,6 +123,7 @@ async fn run_writer(
     host: Arc<dyn Host>,
     database: Arc<Database>,
     mut receiver: mpsc::UnboundedReceiver<WriterRequest>,
+    write_start_time: Arc<Mutex<Option<Instant>>>,
 ) {
     let (mut requests, mut changes, mut completions) = (Vec::new(), Vec::new(), Vec::new());
     let mut result = Ok(());
@@ -137,7 +149,9 @@ async fn run_writer(
         if must_write || write_time.elapsed() >= DEFERRED_WRITE_INTERVAL {
             let (database, changes) = (database.clone(), std::mem::take(&mut changes));
             if result.is_ok() && !changes.is_empty() {
+                *write_start_time.lock() = Some(Instant::now());
                 result = host.run_blocking(move || database.write_changes(&changes)).await;
+                *write_start_time.lock() = None;
             }
             write_time = Instant::now();
             report_result(&mut completions, &result);

@@ -66,6 +66,17 @@ impl Directory {
         self.stall_times.insert(peer.clone(), Instant::now());
     }
 
+    /// Returns whether the paths to most nodes, and to every group, have stalled recently. The cause is
+    /// then this process's own link, which no tunnel avoids.
+    pub fn is_own_link_stalling(&self) -> bool {
+        let has_stalled = |peer: &Peer| {
+            self.stall_times.get(peer).is_some_and(|it| it.elapsed() < MAX_TUNNEL_SEARCH_INTERVAL)
+        };
+        let (stalled, others): (Vec<_>, Vec<_>) = self.list_peers().partition(has_stalled);
+        stalled.len() > others.len()
+            && others.iter().all(|other| stalled.iter().any(|it| it.party == other.party))
+    }
+
     pub fn get_search_budget(&mut self, target: &Peer) -> &mut RateLimiter {
         (self.search_budgets.entry(target.party.clone())).or_insert_with(|| {
             RateLimiter::new(FAILED_SEARCHES_PER_SECOND, FAILED_SEARCH_BURST_COUNT)

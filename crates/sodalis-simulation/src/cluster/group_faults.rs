@@ -168,6 +168,7 @@ impl Cluster {
         }
         // A node's own health check lags behind that of its leader and peers.
         sleep(Duration::from_secs(3)).await;
+        self.wait_for_group(group).await;
     }
 
     /// Makes the call of `sodalis group maintenance`.
