@@ -1,23 +1,19 @@
-//! The process's memory allocator. `journal/share-storage.md` has the measurements.
+//! The process's memory allocator. `journal/allocator.md` has the measurements.
 
-use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
+use std::ffi::CStr;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Keeps freed pages for four hours instead of four seconds, unless `MIMALLOC_PURGE_DELAY` is set.
-/// mimalloc multiplies that delay by 4.
-///
-/// An aggregator or a gateway needs the same hundreds of megabytes in every epoch, and the kernel
-/// would otherwise zero them again each time. Call it before the process starts a thread.
-#[expect(unsafe_code, reason = "the mimalloc crate has no safe setter for options")]
-pub fn retain_freed_pages() {
-    // SAFETY: The call stores one integer in mimalloc's option table, and takes no pointer.
-    unsafe { mi_option_set_default(mi_option_purge_delay, 3_600_000) }
-    // An earlier free has scheduled a purge with the old delay, which would take all free pages.
-    // SAFETY: The call releases only free memory, and takes no pointer.
-    unsafe { mi_collect(true) }
-}
+/// An aggregator or a gateway needs the same hundreds of megabytes in every epoch. So freed pages
+/// are kept for a minute, in one arena that all threads reuse. Only an outbreak needs blocks of
+/// over 32 MiB, which return to the kernel at once. `_RJEM_MALLOC_CONF` overrides these options.
+const OPTIONS: &CStr = c"narenas:1,dirty_decay_ms:60000,oversize_threshold:33554432,thp:always";
+
+// SAFETY: jemalloc reads this symbol as a pointer to a C string, and defines it only weakly.
+#[expect(unsafe_code, reason = "jemalloc takes its options from a symbol")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS_POINTER: &u8 = &OPTIONS.to_bytes_with_nul()[0];
 
 /// Writes and frees `size_mib` of the heap on a thread of its own.
 ///
