@@ -218,12 +218,13 @@ impl UploadDriver {
     /// Returns how long a node may hold a poll, and when the poll times out.
     ///
     /// A larger consortium is polled less often, so a group's poll rate is bounded. So is a group that
-    /// is past its seal deadline. A timeout moves the header to a node that repeats its checks, which
-    /// is urgent only before the `Accept`.
+    /// has the certificate, or is past its seal deadline. A timeout moves the header to a node that
+    /// repeats its checks, which is urgent only before the `Accept`.
     fn compute_poll_times(&self, response_timeout: Duration) -> (Duration, Duration) {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
         let overdue_duration = self.header_time.elapsed().saturating_sub(self.get_seal_deadline());
-        let wait_duration = MIN_POLL_DURATION
+        let is_certified = self.progress.borrow().certified_groups.contains(&self.group);
+        let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified)))
             .max(POLL_DURATION_PER_MEMBER * member_count as u32)
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
         let allowance = compute_load_allowance(member_count) * u32::from(self.has_acceptance());
