@@ -104,6 +104,6 @@ The last 9,500 seeds are too few to show a rate below 1 in 10,000. In them, a me
 | --- | --- | --- | --- |
 | 1010587, 3 | A vote for `lost_shares` after an outage of 45 s | Evaluators looked for shares that had expired at the vote deadline | The reason is `timeout` from then on |
 | 2000777, 4 | A healthy member was left out | A group's log writes hung while its disk probes passed. It reported health, so the scenario broke a second group. | A hung log write makes a node unready. The scenario checks the health again after its pause. |
-| 2001045, 4 | 433% of a member's calls | A gateway with a delayed link sought a faster tunnel to each node | No such search while most paths stall |
+| 2001045, 4 | 433% of a member's calls | A gateway with a delayed link sought a faster tunnel to each node | No such search for a steadily slow path while most paths stall. Applied to lossy paths too, the worst of 40 epochs with a lossy leader took 3.2 s instead of 2.6 s. |
 | 2001643, 4 | 401% of a member's calls | A gateway polled four groups every 0.2 s through a long epoch and a restart | A poll lasts 0.4 s once its group has the certificate |
 | 1001043 and 1001242, 4 | 475% and 406% of a member's calls | The first gateway was isolated, and asked two forwarders in each group about each node. The second was not traced. | None of its own. Stall reports and polls for versions have since been deleted. |

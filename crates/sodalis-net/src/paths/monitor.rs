@@ -270,7 +270,7 @@ impl Path {
             // A queue causes one run of stalled probes, and loss several.
             let run_count = (stall_bits & !(stall_bits >> 1)).count_ones();
             if run_count > 1 || stall_bits == u8::MAX {
-                if self.directory.lock().is_own_link_stalling() {
+                if stall_bits == u8::MAX && self.directory.lock().is_own_link_stalling() {
                     return None;
                 }
                 let attempt = self.request_search(|state| &mut state.comparisons)?;
