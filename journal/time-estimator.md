@@ -25,7 +25,7 @@ All but the last two were found by comparing the rules with the existing tests.
 | A gateway follows every step of up to 20 s. | One group is wrong, and another alternates between the two times. Every member abstains. | It keeps its estimate while its wall clock and a running group agree with that estimate. |
 | Of two disagreeing reports, every starting process takes the earlier. | A gateway with a right clock follows a group that is an hour behind. | Only a node does, because its wall clock is no independent evidence. |
 | A starting node needs three groups. | Two of three groups never fail the epochs of an outage. | Two suffice once the node has run for as long as the outage. |
-| The third group must be within 20 s. | After a power loss, one group that is 50 s behind fails the next epoch, and one that is 200 s behind stops results for 280 s. | At a start, 5 minutes. |
+| The third group must be within 20 s. | After a power loss, one group that is 50 s behind fails the next epoch, and one that is 200 s behind stops results for 280 s. | At a start among three groups, 5 minutes. Four groups need no such tolerance. |
 
 The shared drift is fixed because the dispute refers to the previous estimate, not to the wall clock. A drifting
 wall clock leaves the estimate, and then disputes nothing.

@@ -21,7 +21,7 @@ const MAX_CORRECTION_MILLIS: u64 = 1_000;
 const CONFIRMING_GROUP_COUNT: usize = 3;
 /// How long they confirm a large forward step to a node, whose seals and votes are permanent.
 const STEP_CONFIRMATION_DURATION: Duration = Duration::from_secs(60);
-/// A group that is at most this far behind confirms the time of a starting node. So one such group delays
+/// One of three groups that is at most this far behind confirms the time of a starting node. So it delays
 /// no restart, and two groups that restart with clocks ahead fail at most this much of the future.
 const MAX_START_LAG_MILLIS: u64 = 300_000;
 /// A group whose last report is older counts as down. It exceeds the interval of the polls.
@@ -197,8 +197,11 @@ impl TimeEstimator {
         let is_forward = millis > previous_millis;
         let times = self.list_sorted(ClockSample::get_midpoint_millis);
         let is_starting_node = self.role == TimeRole::Node && self.phase != Phase::Confirmed;
-        let max_lag_millis =
-            if is_starting_node { MAX_START_LAG_MILLIS } else { ledger.max_step_millis };
+        let max_lag_millis = if is_starting_node && !ledger.has_spare {
+            MAX_START_LAG_MILLIS
+        } else {
+            ledger.max_step_millis
+        };
         let confirmations = times.into_iter().filter(|&time| match is_forward {
             // A time before the last final epoch is wrong, so it disputes nothing.
             true => {

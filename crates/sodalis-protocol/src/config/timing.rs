@@ -111,6 +111,7 @@ impl Consortium {
             final_millis: if has_entry { timing.get_start_millis(next_epoch) } else { 0 },
             next_close_millis: timing.get_close_millis(next_epoch),
             max_step_millis: timing.vote_deadline_ms,
+            has_spare: self.get_configuration(next_epoch).groups.d.is_some(),
         })
     }
 }

@@ -11,8 +11,12 @@ fn add_report(
     sent_at: LocalTime,
     wall_millis: u64,
 ) {
-    let ledger =
-        LedgerTime { final_millis: 0, next_close_millis: NOW_MILLIS, max_step_millis: u64::MAX };
+    let ledger = LedgerTime {
+        final_millis: 0,
+        next_close_millis: NOW_MILLIS,
+        max_step_millis: u64::MAX,
+        has_spare: false,
+    };
     let report = TimeReport { source: Party::Group(group), millis_range, sent_at };
     clock.add_report(report, wall_millis, Some(ledger));
 }

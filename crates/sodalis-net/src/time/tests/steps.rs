@@ -40,7 +40,12 @@ impl Fixture {
             true_millis = NOW_MILLIS + self.start_time.elapsed().as_millis() as u64;
             let next_close_millis = if self.is_ledger_current { true_millis } else { NOW_MILLIS };
             let final_millis = next_close_millis - 10_000;
-            let ledger = LedgerTime { final_millis, next_close_millis, max_step_millis: 20_000 };
+            let ledger = LedgerTime {
+                final_millis,
+                next_close_millis,
+                max_step_millis: 20_000,
+                has_spare: COUNT == 4,
+            };
             let sent_at = LocalTime::new(true_millis.strict_add_signed(wall_offset));
             for (group, offset) in GroupSet::FOUR.into_iter().zip(offsets) {
                 let Some(offset) = offset else { continue };
@@ -157,4 +162,11 @@ async fn time_server_that_a_process_shares_with_one_group_does_not_move_its_esti
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_of_four_groups_does_not_start_at_the_time_of_two_that_are_minutes_ahead() {
+    let mut fixture = Fixture::start_after_outage(Node, 0).await;
+    let offsets = [Some(200_000), Some(200_000), Some(0), Some(0)];
+    assert_eq!(fixture.run_clocks(0, offsets, 1).await, Some(0));
 }
