@@ -146,9 +146,11 @@ impl Feeds {
         feed.age.saturating_add(1).saturating_sub(feed.warm_age)
     }
 
-    /// Returns whether the warm-up of any feed covers the open epoch.
+    /// Returns whether the warm-up of any feed covers the open epoch. An epoch without records does
+    /// not count: it hides no flood, and does not advance a warm-up.
     pub fn has_warm_up(&self, rules: &Rules) -> bool {
         self.feeds.values().any(|feed| feed.age < feed.warm_age + rules.added_warm_up_epochs)
+            && self.feeds.values().any(|feed| feed.last_epoch.is_none())
     }
 
     /// Returns whether records may have been lost: `epoch` is partial, or the member has had no record

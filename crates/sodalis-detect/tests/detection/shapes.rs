@@ -119,3 +119,11 @@ fn warm_up_of_an_added_exporter_is_reported() {
     });
     assert_eq!(warm_ups, [true, true, false]);
 }
+
+#[test]
+fn warm_up_is_not_reported_while_the_member_has_no_records() {
+    let mut member = create_idle_member();
+    add_separate_records(&mut member, [create_server_data()]);
+    assert!(member.run_epoch([]).has_warm_up);
+    assert!(!member.detector.close_epoch(member.epoch + 1).has_warm_up);
+}
