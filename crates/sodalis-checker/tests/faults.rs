@@ -4,7 +4,9 @@
 mod common;
 
 use std::fs;
+use std::io::BufWriter;
 use std::net::IpAddr;
+use std::path::Path;
 use std::sync::LazyLock;
 
 use sodalis_checker::agent::TrafficOptions;
@@ -23,7 +25,21 @@ timing = { seal_deadline_ms = 8000 }
 layout = { ipv4_scope = "0.0.0.0/2", ipv4_shard_count = 4, ipv4_row_capacity = 4096, ipv6_row_capacity = 2048 }
 "#;
 
+/// cargo-nextest starts a process for each test, so the first one of a run saves the history in a
+/// file for the others.
 static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
+    let Ok(run_id) = std::env::var("NEXTEST_RUN_ID") else { return record_history() };
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("history-{run_id}.json"));
+    let Ok(file) = fs::File::create_new(&path) else {
+        let json = fs::read(&path).unwrap();
+        return serde_json::from_slice(&json).expect("the first test failed to record the history");
+    };
+    let events = record_history();
+    serde_json::to_writer(BufWriter::new(file), &events).unwrap();
+    events
+});
+
+fn record_history() -> Vec<Event> {
     let mut directory = tempfile::tempdir().unwrap();
     let settings_path = directory.path().join("settings.toml");
     fs::write(&settings_path, SETTINGS).unwrap();
@@ -73,7 +89,7 @@ static HISTORY: LazyLock<Vec<Event>> = LazyLock::new(|| {
     .unwrap();
     directory.disable_cleanup(!check_history(&events).unwrap().is_success());
     events
-});
+}
 
 /// The history without the faults that could excuse a violation, and an epoch in it that has the
 /// complete input of all members.

@@ -1,4 +1,4 @@
-//! Seeds of every scenario, as many as the machine's cores run in about a minute.
+//! Seeds of every scenario. Their number is proportional to the machine's cores.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, run_simulation};
 
 fn check_scenario(scenario: Scenario, seeds_per_core: u64) {
-    let core_count = rayon::current_num_threads() as u64;
+    let core_count = std::thread::available_parallelism().unwrap().get() as u64;
     for report in scenario.run_seeds(0..seeds_per_core * core_count, GroupSet::THREE) {
         assert_eq!(report.violations, [""; 0], "{scenario:?}, seed={}", report.seed);
     }

@@ -8,7 +8,7 @@ use crate::support::{TestCluster, create_command, create_probes, list_prefixes, 
 #[test]
 fn leader_logs_each_failed_epoch_with_the_missing_group() {
     let layout = sodalis_sketch::LayoutParameters::new_minimal();
-    let mut cluster = TestCluster::start_with_settings("", &layout, "--epoch-seconds 2");
+    let mut cluster = TestCluster::start_with_settings("", &layout, "");
     cluster.kill_between_epochs(&["c1", "c2", "c3"]);
 
     let failure = format!("epoch {} failed", cluster.get_current_epoch() + 1);

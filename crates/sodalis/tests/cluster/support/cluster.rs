@@ -123,6 +123,7 @@ impl TestCluster {
 
     /// Kills the processes `names` while every closed epoch is final. A group that stops after two
     /// votes for a result stalls a ledger of three groups, instead of failing its epochs.
+    /// The cluster needs the default timing, under which an epoch is final before the next close.
     pub fn kill_between_epochs(&mut self, names: &[&str]) {
         wait_until("the processes have ended before the next close", || {
             let closed_epoch = self.get_current_epoch();
@@ -239,13 +240,19 @@ fn start_supervisor(directory: &Path, arguments: &str) -> (Child, BTreeMap<Strin
     let list_path = directory.join("cluster.json");
     // Only a killed `cluster up` leaves the file.
     let _ = fs::remove_file(&list_path);
-    let mut command = create_command(&format!("cluster up --dir . {arguments}"));
     let log_path = directory.join("log");
-    let log = File::create(&log_path).unwrap();
-    let mut supervisor = command.current_dir(directory).stderr(log).spawn().unwrap();
+    let spawn_supervisor = || {
+        let mut command = create_command(&format!("cluster up --dir . {arguments}"));
+        command.current_dir(directory).stderr(File::create(&log_path).unwrap()).spawn().unwrap()
+    };
+    let mut supervisor = spawn_supervisor();
     let json = wait_until("the cluster is healthy", || {
-        let is_running = supervisor.try_wait().unwrap().is_none();
-        assert!(is_running, "cluster up has ended: {}", fs::read_to_string(&log_path).unwrap());
+        if supervisor.try_wait().unwrap().is_some() {
+            // The cluster of another test may have reserved the ports while this one was stopped.
+            let log = fs::read_to_string(&log_path).unwrap();
+            assert!(log.contains("cannot reserve port"), "cluster up has ended: {log}");
+            supervisor = spawn_supervisor();
+        }
         fs::read_to_string(&list_path).ok()
     });
     let ProcessList { processes } = serde_json::from_str(&json).unwrap();

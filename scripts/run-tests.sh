@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Runs the tests in parallel with cargo-nextest, which gives each test a timeout.
+#
+# Usage: run-tests.sh                   every test that CI runs
+#        run-tests.sh quick [FILTER...] the deterministic tests; FILTER is as for `cargo nextest run`
+#        run-tests.sh extended          everything that is too slow for CI
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# The commit of release 0.3.0, which founds the consortium of `check-lifecycle.py`.
+OLD_RELEASE_COMMIT=7cd75187
+failed_steps=()
+
+# Runs its arguments as a command, and records a failure.
+run_step() {
+    echo "== $*, at $SECONDS s"
+    "$@" || failed_steps+=("$*")
+}
+
+# Usage: run_profile PROFILE [ARGUMENT...]
+run_profile() {
+    cargo nextest run --workspace --locked --profile "$@"
+}
+
+check_lifecycle() {
+    local directory=$PWD/target/lifecycle
+    rm -rf "$directory" && mkdir -p "$directory/source" &&
+        git archive "$OLD_RELEASE_COMMIT" | tar -x -C "$directory/source" &&
+        (cd "$directory/source" && cargo build --release --locked --package sodalis --target-dir ../build) &&
+        cargo build --release --locked --package sodalis --target-dir target &&
+        scripts/check-lifecycle.py --old-binary "$directory/build/release/sodalis" --directory "$directory/run"
+}
+
+# Each test has its own process, and would otherwise start a thread for every CPU.
+thread_limit=4
+
+case ${1:-all} in
+all)
+    RAYON_NUM_THREADS=$thread_limit run_step run_profile real-time
+    RAYON_NUM_THREADS=$thread_limit run_step run_profile cpu-bound
+    run_step cargo test --workspace --locked --doc --quiet
+    ;;
+quick)
+    RAYON_NUM_THREADS=$thread_limit run_step run_profile deterministic "${@:2}"
+    ;;
+extended)
+    run_step run_profile extended --run-ignored only
+    run_step crates/sodalis-checker/planted-bugs/run.sh
+    run_step check_lifecycle
+    run_step scripts/check-installation.sh
+    ;;
+*)
+    echo "unknown suite $1; expected quick, extended or no argument" >&2
+    exit 2
+    ;;
+esac
+
+if ((${#failed_steps[@]})); then
+    printf 'failed: %s\n' "${failed_steps[@]}" >&2
+    exit 1
+fi
