@@ -30,9 +30,6 @@ All but the last two were found by comparing the rules with the existing tests.
 The shared drift is fixed because the dispute refers to the previous estimate, not to the wall clock. A drifting
 wall clock leaves the estimate, and then disputes nothing.
 
-A gateway that keeps its time against two groups abstains if they are past the epoch's vote deadline. It first submitted
-with a mark, and the refused uploads of two epochs then took 415% of a healthy epoch's traffic.
-
 The last two rows trade one risk for another. Without the gateways' vote, two groups that restart with clocks ahead
 look exactly like two that return from a long outage. The rules bound the damage of the first case by 5 minutes, or
 by the duration of the fault, where 0.3.0 had none. They bound the delay of the second by the outage's length.
@@ -57,3 +54,7 @@ The header leaves 250 ms after the close, so only a longer round trip delays it.
 
 `TrustClock` takes the median of three times, and remembers no dispute. Before consortium time is known, a backward
 step of the wall clock makes expired certificates valid again, as a restart with that clock always did.
+
+A gateway that kept its time against two groups once abstained from an epoch that they reported as past its vote deadline,
+because the refused uploads of two epochs had taken 415% of a healthy epoch's traffic. That was reverted: one faulty group
+beside one wrong clock could then remove a healthy member. The retry budget bounds that traffic instead.

@@ -26,8 +26,6 @@ pub enum AbstentionCause {
     ClosedBeforeStart,
     #[error("consortium time stepped during the epoch")]
     ClockStepped,
-    #[error("by the clocks of two groups, the epoch was past its vote deadline")]
-    Expired,
     #[error("the sketch was not ready in any of its slots")]
     NotReady,
 }

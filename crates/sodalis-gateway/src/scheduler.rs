@@ -125,15 +125,12 @@ impl Gateway {
                     [before.min(after), after].map(|it| consortium.get_epoch_at(it));
                 (first..=last).contains(&epoch)
             });
-        // Either the records are misdated by that much, or those groups may refuse every shard.
-        let is_expired = self.clock.find_reached_millis() > Some(self.get_expiry_millis(epoch));
         let causes = [
             (AbstentionCause::LedgerBehind, epoch >= consortium.get_window_end(next_epoch)),
             (AbstentionCause::NotMember, !is_member),
             (AbstentionCause::OperatorUnapproved, self.has_unapproved_operator(epoch)),
             (AbstentionCause::ClosedBeforeStart, epoch < self.get_start_epoch()),
             (AbstentionCause::ClockStepped, has_stepped || is_submitted),
-            (AbstentionCause::Expired, is_expired),
         ];
         causes.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
     }

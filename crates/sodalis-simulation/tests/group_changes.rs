@@ -148,11 +148,13 @@ fn three_groups_continue_after_the_removal_of_a_primary() {
 }
 
 #[test]
-fn one_version_removes_group_d_and_replaces_a_lost_group() {
+fn consecutive_versions_replace_a_lost_group_and_remove_group_d() {
     check_every_epoch(GroupSet::FOUR, async |cluster| {
         stop_group(cluster, B);
-        let first_epoch = cluster.record_group_change(Some(B), true, [A, C, D]).await;
+        let first_epoch = cluster.record_group_change(Some(B), false, [A, C, D]).await;
         cluster.start_new_operator(B);
+        assert_no_delay(cluster, first_epoch).await;
+        let first_epoch = cluster.record_group_change(None, true, [A, C, D]).await;
         assert_no_delay(cluster, first_epoch).await;
         stop_group(cluster, D);
     });

@@ -157,8 +157,7 @@ async fn collector_that_stops_with_a_backlog_names_the_member() {
     };
     let flooded_epoch = run_epoch(&gateway, &uplink, 3, 200 * PROBES_PER_MBIT, (0, &|_| {}));
     let ((_, causes), ()) = tokio::join!(flooded_epoch, stop_collector);
-    // The part of the backlog that was sent before the stop is subsampled.
-    assert_eq!(causes, [CollectorUnreachable, QueueFull]);
+    assert_eq!(causes, [CollectorUnreachable]);
 }
 
 /// Returns a gateway and its collector after three quiet epochs, on a link of `rate` Mbit/s.

@@ -24,8 +24,8 @@ const FAULT_DURATION: Duration = Duration::from_secs(30);
 impl Cluster {
     /// Adds `proposal` to the pool of `group`, as that group's operator.
     pub async fn submit_proposal(&self, group: GroupId, proposal: Proposal) {
-        let request = SubmitProposal(proposal);
-        loop {
+        let (request, start_time) = (SubmitProposal(proposal), tokio::time::Instant::now());
+        while start_time.elapsed() < RECORDING_TIMEOUT {
             let node = self.draw_node(group);
             let peer = Peer { party: Party::Group(group), address: node.address.clone() };
             if let Some(client) = node.get_process().map(|process| process.create_client())
@@ -35,6 +35,7 @@ impl Cluster {
             }
             sleep(SUBMISSION_TIMEOUT / 10).await;
         }
+        self.world.report_violation("liveness", format_args!("{group} accepts no proposal"));
     }
 
     /// Waits until the ledger has recorded `version`, and returns that version's first epoch.
