@@ -71,10 +71,9 @@ impl Evidence {
     /// The levels stay those of the whole source.
     #[must_use]
     pub fn restrict_to_roles(self, roles: FlagSet<Role>) -> Self {
-        let get_kind = |role| if role == Role::Scanner { Kind::Scan } else { Kind::Flood };
         let vectors = self.vectors.iter_flags();
         Self {
-            kinds: roles.iter_flags().map(get_kind).collect(),
+            kinds: roles.iter_flags().map(Role::get_kind).collect(),
             vectors: match vectors.filter(|it| roles.contains_flag(it.get_role())).collect() {
                 vectors if has_reflection(vectors) || !roles.contains_flag(Role::Reflector) => {
                     vectors
@@ -83,7 +82,7 @@ impl Evidence {
                 // this reflector would be blocked.
                 _ => FlagSet::default(),
             },
-            services: if roles.contains_flag(Role::Scanner) {
+            services: if roles.iter_flags().any(|role| role.get_kind() != Kind::Flood) {
                 self.services
             } else {
                 FlagSet::default()
@@ -150,6 +149,7 @@ mod tests {
     fn host_has_only_the_evidence_of_its_own_roles() {
         for (roles, action, flags) in [
             (&[Role::Scanner][..], Action::Block, "telnet scan"),
+            (&[Role::SlowScanner], Action::Block, "telnet slow_scan"),
             (&[Role::Flooder], Action::Block, "syn flood"),
             (&[Role::Reflector], Action::RateLimit, "ntp flood"),
             (&[Role::Scanner, Role::Flooder], Action::Block, "telnet syn scan flood"),

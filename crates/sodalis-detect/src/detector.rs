@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::net::IpAddr;
 
+use sodalis_protocol::config::LayoutKey;
 use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Parallelism, Report};
 
@@ -12,6 +13,7 @@ use crate::count::counter::{Anomalies, Counts};
 use crate::flood::FloodDetector;
 use crate::report::evidence::{Evidence, Warning, retain_heaviest_sources};
 use crate::report::output::Output;
+use crate::report::sensitivity::SensitivityMeter;
 use crate::report::vote_lifetime::LastingVotes;
 use crate::saved_window::{EpochLengthMismatch, SavedWindow};
 use crate::scan::tracker::Tracker;
@@ -57,6 +59,7 @@ pub struct Detector {
     anomalies: Anomalies,
     floods: FloodDetector,
     lasting_votes: LastingVotes,
+    sensitivity: SensitivityMeter,
 }
 
 impl Detector {
@@ -72,14 +75,17 @@ impl Detector {
         }
         let rules = Rules::new(consortium, &member.detection, epoch_seconds);
         let (ipv4, ipv6) = (Tracker::new(&rules), Tracker::new(&rules));
-        Ok(Self {
+        let mut detector = Self {
             floods: FloodDetector::new(&rules),
             rules,
             ipv4,
             ipv6,
             anomalies: Anomalies::default(),
             lasting_votes: LastingVotes::default(),
-        })
+            sensitivity: SensitivityMeter::default(),
+        };
+        detector.sensitivity.set_unused_space(&member.unused_space);
+        Ok(detector)
     }
 
     /// Applies new settings to the open epoch and later ones, and keeps the window without its newly
@@ -91,10 +97,19 @@ impl Detector {
         self.ipv4.update_rules(&old_rules, &self.rules);
         self.ipv6.update_rules(&old_rules, &self.rules);
         self.floods.update_rules(&old_rules, &self.rules);
+        self.sensitivity.set_unused_space(&member.unused_space);
         let old_allowlist = BTreeSet::from_iter(old_rules.allowlist);
         for entry in self.rules.allowlist.iter().filter(|entry| !old_allowlist.contains(entry)) {
             self.lasting_votes.remove_prefix(*entry);
         }
+    }
+
+    /// Derives the turns of slow scanners from the consortium's `key`. Members' votes for them coincide
+    /// only if all have set the same one.
+    pub fn set_layout_key(&mut self, key: &LayoutKey) {
+        self.finish_close();
+        self.ipv4.slow_scans.set_layout_key(key);
+        self.ipv6.slow_scans.set_layout_key(key);
     }
 
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's
@@ -141,7 +156,8 @@ impl Detector {
         self.finish_close();
         let (ipv4, ipv6) = (self.ipv4.save_window(), self.ipv6.save_window());
         let floods = Some(self.floods.save_state(&self.rules));
-        SavedWindow { epoch_seconds: self.rules.epoch_seconds, ipv4, ipv6, floods }
+        let slow_probes = (self.ipv4.slow_scans.save_probes(), self.ipv6.slow_scans.save_probes());
+        SavedWindow { epoch_seconds: self.rules.epoch_seconds, ipv4, ipv6, floods, slow_probes }
     }
 
     /// Replaces the window, and keeps the counts of the open epoch.
@@ -152,6 +168,8 @@ impl Detector {
         }
         self.ipv4.restore_window(window.ipv4);
         self.ipv6.restore_window(window.ipv6);
+        self.ipv4.slow_scans.restore_probes(window.slow_probes.0);
+        self.ipv6.slow_scans.restore_probes(window.slow_probes.1);
         self.floods.restore_state(window.floods.unwrap_or_default(), &self.rules);
         self.floods.set_noise_keys([&self.ipv4.noise_key, &self.ipv6.noise_key]);
         Ok(())
@@ -210,9 +228,14 @@ impl Detector {
             + ipv4.close_epoch(epoch, floods.ipv4.spoofed.clone(), rules, &mut output)
             + ipv6.close_epoch(epoch, floods.ipv6.spoofed.clone(), rules, &mut output);
         output.add_probe_activity();
-        let Output { mut report, mut evidence, .. } = output;
-        self.lasting_votes.extend_report(&mut report, epoch, &self.ipv4.noise_key, &self.rules);
+        self.lasting_votes.extend_report(&mut output.report, epoch, &ipv4.noise_key, rules);
+        // These votes are never repeated, because that would expose them in other epochs than their turn.
+        ipv4.add_slow_votes(epoch, rules, &mut output);
+        ipv6.add_slow_votes(epoch, rules, &mut output);
 
+        let Output { report, mut evidence, .. } = output;
+        evidence.scan_sensitivity =
+            self.sensitivity.close_epoch(epoch, ipv4.min_sampling_interval.take(), rules);
         retain_heaviest_sources(&mut evidence.sources);
         evidence.warnings =
             list_warnings(mem::take(&mut self.anomalies), dropped_entry_count as u64);

@@ -22,6 +22,7 @@ pub use count::counter::{Counter, Counts};
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};
 pub use flood::classify::get_amplification_vector;
 pub use report::evidence::{Evidence, FloodedDestination, NoiseFloor, SourceEvidence, Warning};
+pub use report::sensitivity::ScanSensitivity;
 pub use saved_window::{EpochLengthMismatch, SavedWindow};
 pub use scan::used_space::MIN_USED_SPACE_TARGETS;
 pub use settings::{DestinationOverride, MemberPolicy, MemberSettings, SettingsError};

@@ -9,6 +9,7 @@ use sodalis_sketch::Vector;
 
 use crate::address::{AddressFamily, Ipv4, Ipv6};
 use crate::flood::SavedFloods;
+use crate::scan::slow::ProbeLog;
 use crate::scan::targets::Target;
 use crate::scan::unused_space::saved_entries::{SavedEntries, SavedEntry};
 use crate::scan::used_space::{UsedSpace, UsedSpaceV2};
@@ -28,6 +29,8 @@ pub struct SavedWindow {
     /// The flood state of versions 2 and 3 is discarded, because it was learned
     /// by other rules.
     pub(crate) floods: Option<SavedFloods>,
+    /// The slow scan window, which versions 1 to 3 lack.
+    pub(crate) slow_probes: (ProbeLog<Ipv4>, ProbeLog<Ipv6>),
 }
 
 /// The encodings of the flood state in versions 2 and 3, which a reader must step over.
@@ -126,14 +129,15 @@ impl<F: AddressFamily> From<SavedFamilyV1> for SavedFamily<F> {
 
 impl Serialize for SavedWindow {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (VERSION_MARKER, VERSION, self.epoch_seconds, &self.ipv4, &self.ipv6, &self.floods)
+        let Self { epoch_seconds, ipv4, ipv6, floods, slow_probes } = self;
+        (VERSION_MARKER, VERSION, epoch_seconds, ipv4, ipv6, floods, slow_probes)
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for SavedWindow {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(6, AnyVersion)
+        deserializer.deserialize_tuple(7, AnyVersion)
     }
 }
 
@@ -174,7 +178,8 @@ impl<'de> Visitor<'de> for AnyVersion {
                 "the saved window has version {version}, expected at most {VERSION}"
             )))?,
         };
-        Ok(SavedWindow { epoch_seconds, ipv4, ipv6, floods })
+        let slow_probes = if version == VERSION { read_field(fields)? } else { Default::default() };
+        Ok(SavedWindow { epoch_seconds, ipv4, ipv6, floods, slow_probes })
     }
 }
 

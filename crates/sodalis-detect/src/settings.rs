@@ -160,6 +160,8 @@ pub(crate) struct Rules {
     /// `u32::MAX` while that rule does not apply.
     pub scan_min_service_addresses: u32,
     pub scan_used_space: bool,
+    /// `slow_scan_window_seconds`, or 0 while that rule is off.
+    pub slow_window_epochs: u32,
     flood_min_sampled_packets: u32,
     /// The time constant of the baselines, or 0 without them.
     pub baseline_epochs: u32,
@@ -206,6 +208,7 @@ impl Rules {
                 .filter(|_| policy.scan_min_probes.is_none())
                 .unwrap_or(u32::MAX),
             scan_used_space: consortium.scan_used_space,
+            slow_window_epochs: count_epochs(consortium.slow_scan_window_seconds),
             baseline_epochs: count_epochs(consortium.flood_baseline_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64
                 * f64::from(epoch_seconds),
@@ -281,10 +284,12 @@ impl Rules {
     /// Returns the part of the memory limit for one of the structures of one address family.
     pub fn get_budget_bytes(&self, structure: Structure) -> usize {
         // Each family has half of the limit. Its parts are fixed, so that no table's contents change the
-        // capacity of another, and they add up to 94% of that half.
-        self.memory_limit_bytes
-            / 2
+        // capacity of another, and they add up to 94% of what the slow scan window leaves.
+        let family_bytes = self.memory_limit_bytes / 2;
+        let slow_bytes = if self.slow_window_epochs > 0 { family_bytes / 4 } else { 0 };
+        (family_bytes - slow_bytes)
             / match structure {
+                Structure::SlowWindow => return slow_bytes,
                 Structure::Destinations => 5,
                 Structure::Rows | Structure::FloodRows => 6,
                 Structure::Window | Structure::UsedSpace => 8,
@@ -299,6 +304,7 @@ impl Rules {
 pub(crate) enum Structure {
     Rows,
     Window,
+    SlowWindow,
     Destinations,
     FloodRows,
     HeldVotes,

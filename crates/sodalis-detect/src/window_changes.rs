@@ -6,6 +6,7 @@ use sodalis_protocol::Epoch;
 use crate::address::{AddressFamily, Ipv4, Ipv6};
 use crate::flood::SavedFloods;
 use crate::saved_window::{SavedFamily, SavedWindow};
+use crate::scan::slow::LogChanges;
 use crate::scan::unused_space::saved_entries::EntryChanges;
 use crate::scan::used_space::UsedSpaceChanges;
 
@@ -16,6 +17,7 @@ pub struct WindowChanges {
     ipv6: FamilyChanges<Ipv6>,
     /// Every baseline changes in every epoch, so the flood state is either replaced or left as it was.
     floods: Option<SavedFloods>,
+    slow_probes: (LogChanges<Ipv4>, LogChanges<Ipv6>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +43,10 @@ impl SavedWindow {
             ipv4: self.ipv4.compute_changes(&old.ipv4),
             ipv6: self.ipv6.compute_changes(&old.ipv6),
             floods: self.floods.take_if(|_| includes_floods),
+            slow_probes: (
+                self.slow_probes.0.compute_changes(&old.slow_probes.0),
+                self.slow_probes.1.compute_changes(&old.slow_probes.1),
+            ),
         }
     }
 
@@ -48,6 +54,8 @@ impl SavedWindow {
     pub fn apply_changes(&mut self, changes: WindowChanges) {
         self.ipv4.apply_changes(changes.ipv4);
         self.ipv6.apply_changes(changes.ipv6);
+        self.slow_probes.0.apply_changes(changes.slow_probes.0);
+        self.slow_probes.1.apply_changes(changes.slow_probes.1);
         self.floods = changes.floods.or(self.floods.take());
     }
 }

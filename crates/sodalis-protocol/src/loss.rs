@@ -27,11 +27,18 @@ pub fn count_partial_members(gaps: &Gaps) -> usize {
 
 impl Configuration {
     /// Returns the first epoch on whose records a vote of `epoch` can depend: the start of the scan
-    /// window of the oldest vote that `vote_lifetime_seconds` repeats.
+    /// window of the oldest vote that `vote_lifetime_seconds` repeats, or of the slow scan window.
     pub fn get_first_input_epoch(&self, epoch: Epoch) -> Epoch {
         let durations = [self.detection.scan_window_seconds, self.detection.vote_lifetime_seconds];
         let count_epochs = |seconds| u64::from(seconds).div_ceil(self.timing.epoch_seconds);
-        Epoch((epoch.0 + 1).saturating_sub(durations.into_iter().map(count_epochs).sum()))
+        let first_index =
+            (epoch.0 + 1).saturating_sub(durations.into_iter().map(count_epochs).sum());
+        Epoch(first_index.min(epoch.0.saturating_sub(self.count_slow_scan_epochs().into())))
+    }
+
+    /// Returns the epochs between two votes on a slow scanner, or 0 if that rule is off.
+    pub fn count_slow_scan_epochs(&self) -> u32 {
+        self.detection.slow_scan_window_seconds.div_ceil(self.timing.epoch_seconds as u32)
     }
 
     /// Returns whether its votes depend on records that a member did not keep under `earlier`.
@@ -42,6 +49,9 @@ impl Configuration {
             || new.scan_min_probes > old.scan_min_probes
             || new.scan_min_destinations > old.scan_min_destinations
             || new.vote_lifetime_seconds > old.vote_lifetime_seconds
+            || (new.slow_scan_window_seconds > 0
+                && (new.slow_scan_window_seconds != old.slow_scan_window_seconds
+                    || self.layout_key != earlier.layout_key))
             || (new.scan_used_space && !old.scan_used_space)
             || (new.flood_baseline_seconds > 0 && old.flood_baseline_seconds == 0)
             || old.allowlist.iter().any(|entry| !allowlist.contains(entry))

@@ -9,6 +9,9 @@ define_flags! {
     Kind {
         Scan = "scan",
         Flood = "flood",
+        /// A scan over `slow_scan_window_seconds`. It is opened only as the [`Role`] of a host, and a
+        /// [`crate::Source`] has it if one of its hosts does.
+        SlowScan = "slow_scan",
     }
 }
 
@@ -78,6 +81,17 @@ define_flags! {
         Flooder = "flooder",
         /// A server that floods a victim with answers to spoofed requests.
         Reflector = "reflector",
+        SlowScanner = "slow_scanner",
+    }
+}
+
+impl Role {
+    pub fn get_kind(self) -> Kind {
+        match self {
+            Self::Scanner => Kind::Scan,
+            Self::Flooder | Self::Reflector => Kind::Flood,
+            Self::SlowScanner => Kind::SlowScan,
+        }
     }
 }
 
@@ -196,12 +210,16 @@ impl Measure {
 }
 
 impl Kind {
+    /// The kinds that are opened for a source, in [`Attributes::KIND_BITS`].
+    pub const OPENED: [Self; 2] = [Self::Scan, Self::Flood];
+
     /// Returns the bits in the first word of [`Attributes`] that a result shows only for sources of
     /// this kind: the services of a scan, or the vectors of a flood.
     pub fn get_detail_bits(self) -> Range<usize> {
         match self {
             Self::Scan => SERVICE_SHIFT..64,
             Self::Flood => VECTOR_SHIFT..SERVICE_SHIFT,
+            Self::SlowScan => 0..0,
         }
     }
 }
@@ -209,12 +227,15 @@ impl Kind {
 const POWERS_OF_TEN: [u64; 10] =
     [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000, 1_000_000_000];
 const KIND_SHIFT: usize = 21;
-const VECTOR_SHIFT: usize = KIND_SHIFT + Kind::ALL.len();
+const VECTOR_SHIFT: usize = KIND_SHIFT + Kind::OPENED.len();
+pub(crate) const OPENED_KIND_MASK: u64 = (1 << Kind::OPENED.len()) - 1;
+/// The bit of [`Kind::SlowScan`] in the extension.
+const SLOW_SCAN_SHIFT: usize = Attributes::EXTENSION_VECTOR_BITS.end - 64;
 /// The number of vectors in the first word. The others are in the extension.
 const WORD_VECTOR_COUNT: usize = 19;
 const WORD_VECTOR_MASK: u64 = (1 << WORD_VECTOR_COUNT) - 1;
 const SERVICE_SHIFT: usize = VECTOR_SHIFT + WORD_VECTOR_COUNT;
-const _: () = assert!(Attributes::EXTENSION_VECTOR_BITS.end <= 64 + u8::BITS as usize);
+const _: () = assert!(SLOW_SCAN_SHIFT < u8::BITS as usize);
 const _: () = assert!(SERVICE_SHIFT + Service::ALL.len() == 64);
 
 /// One member's attribute votes for an IPv4 /24 or an IPv6 /48. `|` is the union of the votes.
@@ -224,7 +245,7 @@ const _: () = assert!(SERVICE_SHIFT + Service::ALL.len() == 64);
 #[repr(C, packed)]
 pub struct Attributes {
     pub(crate) word: u64,
-    /// Bits 64 to 71. Those after [`Self::EXTENSION_VECTOR_BITS`] are spare, and are never opened.
+    /// Bits 64 to 71. Those after [`Self::EXTENSION_VECTOR_BITS`] are never opened.
     pub(crate) extension: u8,
 }
 
@@ -247,12 +268,15 @@ impl Attributes {
 
     #[must_use]
     pub fn with_kind(self, kind: Kind) -> Self {
-        self.with_word_bits(1 << (KIND_SHIFT + kind.get_index()))
+        self.with_kinds(FlagSet::from_bits(1 << kind.get_index()))
     }
 
     #[must_use]
     pub fn with_kinds(self, kinds: FlagSet<Kind>) -> Self {
-        self.with_word_bits(kinds.to_bits() << KIND_SHIFT)
+        self | Self {
+            word: (kinds.to_bits() & OPENED_KIND_MASK) << KIND_SHIFT,
+            extension: u8::from(kinds.contains_flag(Kind::SlowScan)) << SLOW_SCAN_SHIFT,
+        }
     }
 
     #[must_use]
@@ -276,7 +300,9 @@ impl Attributes {
     }
 
     pub fn get_kinds(self) -> FlagSet<Kind> {
-        FlagSet::from_bits(self.word >> KIND_SHIFT)
+        let slow_scan_bit =
+            u64::from(self.extension >> SLOW_SCAN_SHIFT & 1) << Kind::SlowScan as u8;
+        FlagSet::from_bits(self.word >> KIND_SHIFT & OPENED_KIND_MASK | slow_scan_bit)
     }
 
     pub fn get_vectors(self) -> FlagSet<Vector> {
@@ -302,6 +328,7 @@ impl Attributes {
             (Role::Scanner, self.get_kinds().contains_flag(Kind::Scan)),
             (Role::Flooder, vectors & DIRECT_VECTOR_MASK != 0),
             (Role::Reflector, vectors & !DIRECT_VECTOR_MASK != 0),
+            (Role::SlowScanner, self.get_kinds().contains_flag(Kind::SlowScan)),
         ];
         roles.into_iter().filter_map(|(role, is_present)| is_present.then_some(role)).collect()
     }

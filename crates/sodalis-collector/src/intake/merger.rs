@@ -38,6 +38,7 @@ impl Merger {
         let mut detector =
             Detector::new(detection, &member.borrow_and_update(), epoch_seconds as u32)?;
         warn_about_thresholds(&member.borrow(), detection);
+        detector.set_layout_key(&configuration.layout_key);
         detector.set_parallelism(parallelism);
         detector.record_restart();
         Ok(Self {
@@ -55,12 +56,14 @@ impl Merger {
     /// that must precede each of the epoch's batches.
     fn apply_settings(&mut self) {
         let history = self.consortium.borrow().clone();
-        let Configuration { version, detection, .. } = history.get_configuration(self.open_epoch);
+        let Configuration { version, detection, layout_key, .. } =
+            history.get_configuration(self.open_epoch);
         let is_new_version = std::mem::replace(&mut self.applied_version, *version) != *version;
         if is_new_version || self.member.has_changed().unwrap_or(false) {
             let member = self.member.borrow_and_update().clone();
             self.detector.update_settings(detection, &member);
             if is_new_version {
+                self.detector.set_layout_key(layout_key);
                 warn_about_thresholds(&member, detection);
             }
         }

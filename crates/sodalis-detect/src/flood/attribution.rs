@@ -7,6 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Volume};
 use super::classify::{Purpose, is_peer_port, is_stream_port};
+use super::crowds::{CrowdSurvey, find_crowds};
 use super::destinations::{Surge, Surges, TrafficKey};
 use super::partition::EpochContext;
 use super::row::FloodRow;
@@ -25,8 +26,8 @@ const DOUBTS_PER_SLOW_SENDER: u32 = 2;
 const OVERWHELMING_LOAD: f32 = 3.0;
 /// The load from which one sender of SYN-ACKs or of unserved packets suffices, which is a whole threshold.
 const WHOLE_LOAD: f32 = 4.0;
-/// Suspects that are like clients belong to a crowd if other senders add this part of their traffic.
-const MIN_CROWD_FRACTION: f32 = 0.5;
+/// Beside a flood of requests to some ports, the suspects on all other ports need this load together.
+const MIN_OTHER_PORT_LOAD: f32 = 0.5;
 /// A kind of reflector joins the flood of other kinds if it has this load, or this many senders.
 const MIN_JOINING_LOAD: f32 = 1.0 / 16.0;
 const MIN_JOINING_SENDER_COUNT: u32 = 6;
@@ -91,6 +92,8 @@ struct Suspects {
     proof: f32,
     /// Their traffic, as a fraction of what a flood of their shape needs.
     load: Buckets,
+    /// The part of `load` with each [`Suspicion::request_port`].
+    port_loads: HashMap<u16, Buckets>,
 }
 
 impl Suspects {
@@ -99,6 +102,36 @@ impl Suspects {
         self.independent_count += other.independent_count;
         self.proof += other.proof;
         self.load.merge_buckets(&other.load);
+        for (&port, load) in &other.port_loads {
+            self.port_loads.entry(port).or_default().merge_buckets(load);
+        }
+    }
+
+    /// Returns the ports whose requests are a flood by themselves, unless the other suspects add much.
+    fn find_flooded_ports(&self) -> Option<HashSet<u16>> {
+        let get_load = |peak: Volume| peak.packets.max(peak.bytes);
+        let (mut ports, mut total) = (HashSet::default(), Buckets::default());
+        for (&port, load) in self.port_loads.iter().filter(|it| get_load(it.1.find_peak()) >= 1.0) {
+            ports.insert(port);
+            total.merge_buckets(load);
+        }
+        let other_load = get_load(self.load.find_peak_without(&total));
+        (!ports.is_empty() && other_load < MIN_OTHER_PORT_LOAD).then_some(ports)
+    }
+}
+
+/// Which suspects of a group take part in its flood.
+struct Flood {
+    needs_certainty: bool,
+    /// See [`Suspects::find_flooded_ports`].
+    ports: Option<HashSet<u16>>,
+}
+
+impl Flood {
+    fn includes_suspect(&self, suspicion: &Suspicion) -> bool {
+        let has_port =
+            |ports: &HashSet<u16>| suspicion.request_port.is_some_and(|it| ports.contains(&it));
+        (suspicion.is_certain || !self.needs_certainty) && self.ports.as_ref().is_none_or(has_port)
     }
 }
 
@@ -123,8 +156,7 @@ struct Suspect {
 struct Survey {
     groups: HashMap<GroupKey, Group>,
     suspects: Vec<Suspect>,
-    /// The traffic of the suspects, by [`Suspicion::is_like_client`].
-    traffic: HashMap<(TrafficKey, bool), Buckets>,
+    crowds: CrowdSurvey,
 }
 
 /// Sets [`Senders::is_attributed`] in all `partitions`. The `flooded_keys` exceed their threshold
@@ -141,7 +173,8 @@ pub fn attribute_floods<F: AddressFamily>(
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
         let mut surveys =
             parallelism.map_tasks(partitions.iter(), |it| judge_senders(it, scope, context));
-        let crowded_keys = find_crowds(&surveys, context.surges);
+        let crowded_keys =
+            find_crowds(surveys.iter().map(|it| &it.crowds).zip(&*partitions), context.surges);
         parallelism.map_tasks(surveys.iter_mut().zip(&*partitions), |(survey, senders)| {
             survey.suspects.retain(|Suspect { rows, suspicion, .. }| {
                 !(suspicion.is_like_client
@@ -152,7 +185,7 @@ pub fn attribute_floods<F: AddressFamily>(
         let floods = select_floods(&surveys);
         for (senders, survey) in partitions.iter_mut().zip(surveys) {
             let is_flooder = |Suspect { key, suspicion, .. }: &Suspect| {
-                floods.get(key).is_some_and(|&needs_certainty| suspicion.is_certain || !needs_certainty)
+                floods.get(key).is_some_and(|flood| flood.includes_suspect(suspicion))
                     // Only a shared length ties a slow stream to the flood.
                     && !(suspicion.is_slow && key.2 == Shape::OtherStream)
             };
@@ -195,7 +228,11 @@ fn judge_senders<F: AddressFamily>(
             if rows.iter().any(|row| row.is_fragment() && !row.vector.is_reflection()) {
                 cast_doubt(Vector::Fragment, Shape::Amplified);
             }
-            match judge_rows(&rows, sender, scope == Scope::Address, context) {
+            let verdict = judge_rows(&rows, sender, scope == Scope::Address, context);
+            if !matches!(verdict, Verdict::Suspect(..)) && sender.growth > MIN_GROWTH {
+                survey.crowds.add_spared_sender(scope.get_key(&rows[0]), indices.clone());
+            }
+            match verdict {
                 Verdict::Unknown => {}
                 // Some of the answers to a resolver are large.
                 Verdict::Innocent(Shape::Lookups) => cast_doubt(vector, Shape::Amplified),
@@ -212,9 +249,7 @@ fn judge_senders<F: AddressFamily>(
                     if is_trusted || (is_initial && !shape.is_unambiguous()) {
                         continue;
                     }
-                    let key = (scope.get_key(&rows[0]), suspicion.is_like_client);
-                    let traffic = survey.traffic.entry(key).or_default();
-                    rows.iter().for_each(|row| row.add_to_buckets(traffic));
+                    survey.crowds.add_suspect(scope.get_key(&rows[0]), &rows, &suspicion);
                     let mut add_suspect = |shape, suspicion| {
                         let (key, rows) = ((target, vector, shape), indices.clone());
                         survey.suspects.push(Suspect { key, rows, suspicion });
@@ -229,21 +264,6 @@ fn judge_senders<F: AddressFamily>(
         }
     }
     survey
-}
-
-/// Returns the surges in which the suspects that are like clients are only the heaviest of many senders.
-/// The excess has no ordinary traffic, so a prober cannot measure that.
-fn find_crowds(surveys: &[Survey], surges: &Surges) -> HashSet<TrafficKey> {
-    let mut traffic = HashMap::<_, Buckets>::default();
-    for (key, part) in surveys.iter().flat_map(|survey| &survey.traffic) {
-        traffic.entry(*key).or_default().merge_buckets(part);
-    }
-    let get_packets = |key| traffic.get(&key).map_or(0.0, |it| it.find_peak().packets);
-    let crowds = surges.by_key.iter().filter(|&(&key, surge)| {
-        let [others, clients] = [false, true].map(|it| get_packets((key, it)));
-        surge.excess.packets - others - clients >= MIN_CROWD_FRACTION * clients
-    });
-    crowds.map(|(&key, _)| key).collect()
 }
 
 fn add_up_suspects<F: AddressFamily>(
@@ -268,7 +288,11 @@ fn add_up_suspects<F: AddressFamily>(
                 let is_new_source = suspects.last_source.replace(source) != Some(source);
                 suspects.independent_count += u32::from(is_new_source || *shape == Shape::Unserved);
                 suspects.proof += suspicion.proof;
-                add_load(&mut suspects.load, &rows, *shape, scope, context);
+                let port_load =
+                    suspicion.request_port.map(|it| suspects.port_loads.entry(it).or_default());
+                for load in port_load.into_iter().chain([&mut suspects.load]) {
+                    add_load(load, &rows, *shape, scope, context);
+                }
             }
         }
     }
@@ -300,8 +324,8 @@ fn add_load<F: AddressFamily>(
     }
 }
 
-/// Returns the groups that are floods, each with whether only its certain suspects take part.
-fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, bool> {
+/// Returns the groups that are floods.
+fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
     let mut groups = HashMap::<GroupKey, Group>::default();
     for (key, part) in surveys.iter().flat_map(|survey| &survey.groups) {
         let group = groups.entry(*key).or_default();
@@ -340,12 +364,16 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, bool> {
         if shape.is_reflection() {
             *reflected_loads.entry(target).or_default() += load;
         }
-        candidates.push((key, load, needs_certainty));
+        candidates.push((
+            key,
+            load,
+            Flood { needs_certainty, ports: suspects.find_flooded_ports() },
+        ));
     }
     candidates.retain(|&((target, _, shape), load, _)| {
         (if shape.is_reflection() { reflected_loads[&target] } else { load }) >= 1.0
     });
-    candidates.into_iter().map(|(key, _, needs_certainty)| (key, needs_certainty)).collect()
+    candidates.into_iter().map(|(key, _, flood)| (key, flood)).collect()
 }
 
 /// Recognizes reflection on any port: many new sources send to one address from one UDP port.

@@ -7,7 +7,7 @@
 //! 1. [`senders`] finds the hosts that spoofing cannot explain ([`noise`]), and compares each with its
 //!    [`usual_rates`].
 //! 2. [`verdicts`] judges the traffic of each sender to each target, by its [`profile`] and the [`shapes`].
-//! 3. [`attribution`] decides which groups of suspects are a flood.
+//! 3. [`attribution`] decides which groups of suspects are a flood, and not the heaviest of [`crowds`].
 //! 4. [`votes`] and [`alerts`] report them, and repeat that for the flood window.
 
 pub mod alerts;
@@ -15,6 +15,7 @@ mod attribution;
 pub mod buckets;
 pub mod classify;
 pub mod contacts;
+mod crowds;
 pub mod destinations;
 mod detector;
 pub mod feeds;

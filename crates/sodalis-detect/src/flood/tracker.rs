@@ -328,7 +328,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             if held_count > max_held_count
                 && partition.held_votes.enforce_limit(max_held_count / PARTITION_COUNT)
             {
-                self.incomplete_epoch_count = rules.flood_window_epochs.saturating_sub(1);
+                self.incomplete_epoch_count = (rules.flood_window_epochs * 3 / 2).saturating_sub(1);
             }
         }
         let row_count = self.partitions.iter().map(|it| it.table.count_rows()).sum();

@@ -46,6 +46,8 @@ pub struct Suspicion {
     pub is_other_stream: bool,
     /// Whether a NAT address or a resolver within a crowd of clients would leave the same records.
     pub is_like_client: bool,
+    /// The one destination port of a sender with many flows.
+    pub request_port: Option<u16>,
     /// Its part of the proof that the ports of its group are random. It is 1 if none is needed.
     pub proof: f32,
 }
@@ -210,7 +212,7 @@ impl<F: AddressFamily> Case<'_, F> {
         let is_fast = self.reaches_rate(other_stream.min_rate);
         let has_certain_samples = self.reaches_samples(required.certain_samples);
         let is_certain = match shape {
-            _ if is_stream => self.reaches_rate(4.0 * stream_rate),
+            _ if is_stream => self.reaches_rate(4.0 * other_stream.min_rate),
             _ if is_crafted => shape != Shape::Control || self.reaches_samples(2.0),
             Shape::Amplified if vector == Vector::Fragment => self.reaches_samples(2.0),
             Shape::Amplified => {
@@ -242,6 +244,7 @@ impl<F: AddressFamily> Case<'_, F> {
                 && (vector == Vector::Udp && profile.size < Size::Full)
                 && is_fast,
             is_like_client: is_like_client && !is_crafted,
+            request_port: profile.port.filter(|_| matches!(shape, Shape::ManyFlows | Shape::Spray)),
             proof,
         };
         Verdict::Suspect(shape, suspicion)

@@ -4,6 +4,7 @@ use foldhash::{HashMap, HashSet};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Attributes, FlagSet, Kind, Level, Measure, Prefix, Vector};
 
+use super::buckets::Span;
 use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::report::evidence::SourceEvidence;
@@ -14,7 +15,8 @@ use crate::settings::Rules;
 /// The votes that one partition has found in one epoch.
 #[derive(Default)]
 pub struct NewVotes {
-    votes: Vec<PrefixVote>,
+    /// Each with the epochs in which the packets of its newest records flowed.
+    votes: Vec<(PrefixVote, u8)>,
     pub output: Output,
     /// The UDP source ports of the reported reflectors.
     pub reflection_ports: HashSet<u16>,
@@ -37,6 +39,8 @@ impl NewVotes {
                 let prefix = Prefix { level, index: rows[0].get_host() >> shift };
                 if rows.iter().any(FloodRow::is_current) && is_reported(prefix, rows) {
                     let current_rows = rows.iter().filter(|row| row.is_current());
+                    let span = current_rows.clone().map(FloodRow::get_span).reduce(Span::extend_to);
+                    let epoch_count = span.map_or(1, |span| span.count_epochs().round() as u8);
                     let vectors = current_rows.map(FloodRow::get_reported_vector).collect();
                     let mut attributes =
                         Attributes::default().with_kind(Kind::Flood).with_vectors(vectors);
@@ -44,7 +48,7 @@ impl NewVotes {
                         attributes |= self.measure_source(prefix, rows, vectors);
                     }
                     let weight = (sum_samples(rows) * COUNT_SCALE as f32) as u64;
-                    self.votes.push(PrefixVote::new(prefix, weight, attributes));
+                    self.votes.push((PrefixVote::new(prefix, weight, attributes), epoch_count));
                 }
             }
         }
@@ -106,37 +110,73 @@ fn estimate_epoch_packets<'a, F: AddressFamily>(
     (packets / span.map_or(1.0, |span| span.count_epochs().floor().into())) as u64
 }
 
-/// The latest vote for each prefix and its epoch, in ascending order of prefix. Members export at
-/// different times, so their votes coincide only if each repeats them.
+#[derive(Clone, Copy)]
+struct HeldVote {
+    vote: PrefixVote,
+    /// The low bits of the epoch in which it was last cast.
+    epoch: u32,
+    /// The epochs by which it outlasts the flood window.
+    added_epoch_count: u32,
+}
+
+/// The latest vote for each prefix, in ascending order of prefix. Members export at different times, so
+/// their votes coincide only if each repeats them.
+///
+/// A member that exports often renews its vote throughout a pulse. One that gets the whole pulse in one
+/// export votes once, so a new vote also lasts for the time of its packets, up to half a flood window.
 #[derive(Default)]
-pub struct HeldVotes(Vec<(PrefixVote, Epoch)>);
+pub struct HeldVotes(Vec<HeldVote>);
 
 impl HeldVotes {
-    pub const VOTE_BYTES: usize = size_of::<(PrefixVote, Epoch)>();
+    pub const VOTE_BYTES: usize = size_of::<HeldVote>();
 
     /// Adds the `new_votes` of `epoch`, and removes the expired ones.
     pub fn update_votes(&mut self, new_votes: &mut NewVotes, epoch: Epoch, rules: &Rules) {
-        self.0.retain(|&(_, last_epoch)| rules.is_in_flood_window(last_epoch, epoch));
-        self.0.extend(new_votes.votes.drain(..).map(|vote| (vote, epoch)));
-        self.0.sort_by_key(|(vote, _)| vote.prefix);
+        let (epoch, window_epochs) = (epoch.0 as u32, rules.flood_window_epochs);
+        let get_age = |held: &HeldVote| epoch.wrapping_sub(held.epoch);
+        self.0
+            .retain(|it| get_age(it) < window_epochs + it.added_epoch_count.min(window_epochs / 2));
+        let had_votes = !self.0.is_empty();
+        self.0.extend(new_votes.votes.drain(..).map(|(vote, epoch_count)| {
+            let added_epoch_count = u32::from(epoch_count - 1).min(window_epochs / 2);
+            HeldVote { vote, epoch, added_epoch_count }
+        }));
+        self.0.sort_by_key(|held| held.vote.prefix);
         self.0.dedup_by(|later, earlier| {
-            let is_repeated = later.0.prefix == earlier.0.prefix;
-            if is_repeated && later.1 == earlier.1 {
-                earlier.0.attributes |= later.0.attributes;
-                earlier.0.weight = earlier.0.weight.max(later.0.weight);
+            let is_repeated = later.vote.prefix == earlier.vote.prefix;
+            if is_repeated && later.epoch == earlier.epoch {
+                earlier.vote.attributes |= later.vote.attributes;
+                earlier.vote.weight = earlier.vote.weight.max(later.vote.weight);
             } else if is_repeated {
-                *earlier = *later;
+                let added_epoch_count = earlier.added_epoch_count.saturating_sub(get_age(earlier));
+                *earlier = HeldVote { added_epoch_count, ..*later };
             }
             is_repeated
         });
+        // A host's vote has no effect without those for its prefixes, which may be older.
+        for index in (0..if had_votes { self.0.len() } else { 0 }).rev() {
+            let child = self.0[index];
+            if child.epoch == epoch
+                && child.added_epoch_count > 0
+                && let Some(level) = child.vote.prefix.level.get_parent()
+                && let Some(index) = self.find_vote(child.vote.prefix.get_ancestor(level))
+            {
+                let added_epoch_count = &mut self.0[index].added_epoch_count;
+                *added_epoch_count = child.added_epoch_count.max(*added_epoch_count);
+            }
+        }
+    }
+
+    fn find_vote(&self, prefix: Prefix) -> Option<usize> {
+        self.0.binary_search_by_key(&prefix, |held| held.vote.prefix).ok()
     }
 
     pub fn list_votes(&self) -> impl ExactSizeIterator<Item = &PrefixVote> {
-        self.0.iter().map(|(vote, _)| vote)
+        self.0.iter().map(|held| &held.vote)
     }
 
     pub fn contains_prefix(&self, prefix: Prefix) -> bool {
-        self.0.binary_search_by_key(&prefix, |(vote, _)| vote.prefix).is_ok()
+        self.find_vote(prefix).is_some()
     }
 
     /// Removes the votes for the hosts that are not `is_retained`, and for the prefixes that only
@@ -145,7 +185,7 @@ impl HeldVotes {
         // Whether each prefix with a vote below it keeps one.
         let mut has_child = HashMap::<Prefix, bool>::default();
         for (shift, level) in list_levels::<F>() {
-            self.0.retain(|&(PrefixVote { prefix, .. }, _)| {
+            self.0.retain(|&HeldVote { vote: PrefixVote { prefix, .. }, .. }| {
                 if prefix.level != level {
                     return true;
                 }
@@ -164,8 +204,8 @@ impl HeldVotes {
     pub fn enforce_limit(&mut self, max_count: usize) -> bool {
         let is_full = self.0.len() > max_count;
         while self.0.len() > max_count {
-            let oldest_epoch = self.0.iter().map(|&(_, epoch)| epoch).min();
-            self.0.retain(|&(_, epoch)| Some(epoch) != oldest_epoch);
+            let oldest_epoch = self.0.iter().map(|held| held.epoch).min();
+            self.0.retain(|held| Some(held.epoch) != oldest_epoch);
         }
         self.0.shrink_to_fit();
         is_full

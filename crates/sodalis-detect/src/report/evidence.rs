@@ -9,6 +9,7 @@ use ipnet::IpNet;
 use serde::Serialize;
 use sodalis_sketch::{FlagSet, Kind, Service, Vector};
 
+use crate::report::sensitivity::ScanSensitivity;
 use crate::scan::noise::RaisedZones;
 use crate::scan::row::COUNT_SCALE;
 
@@ -27,6 +28,8 @@ pub struct Evidence {
     /// The thresholds that spoofed traffic raised.
     pub noise_floors: Vec<NoiseFloor>,
     pub warnings: Vec<Warning>,
+    /// `None` until the member has received an IPv4 probe of its unused space.
+    pub scan_sensitivity: Option<ScanSensitivity>,
 }
 
 impl Evidence {

@@ -2,4 +2,5 @@
 
 pub mod evidence;
 pub mod output;
+pub mod sensitivity;
 pub mod vote_lifetime;

@@ -5,6 +5,7 @@ pub mod host_filter;
 pub mod noise;
 pub mod partition;
 pub mod row;
+pub mod slow;
 pub mod sorting;
 pub mod targets;
 pub mod tracker;

@@ -41,6 +41,10 @@ impl Target {
         Self(bits & ((1 << Self::BITS) - 1))
     }
 
+    pub fn get_address_fingerprint(self) -> u64 {
+        self.0 >> PORT_BITS
+    }
+
     pub fn get_port(self) -> u16 {
         self.0 as u16
     }

@@ -13,6 +13,7 @@ use crate::report::output::Output;
 use crate::saved_window::SavedFamily;
 use crate::scan::partition::{create_partitions, get_partition};
 use crate::scan::row::Row;
+use crate::scan::slow::{ClosedProbes, SlowScans};
 use crate::scan::targets::Target;
 use crate::scan::unused_space::late_probes::mark_late_noise;
 use crate::scan::unused_space::open_epoch::{OpenEpoch, ShrinkContext};
@@ -44,6 +45,11 @@ pub struct Tracker<F: AddressFamily> {
     /// The latest epoch in which the probes of the epoch or of the window were noisy.
     last_noisy_epoch: Option<Epoch>,
     pub used_space: UsedSpace<F>,
+    pub slow_scans: SlowScans<F>,
+    /// Those of `last_epoch`, until [`Self::finish_close`] has added them to `slow_scans`.
+    closed_probes: Option<ClosedProbes<F>>,
+    /// The lowest sampling interval of the open epoch's probes of unused space.
+    pub min_sampling_interval: Option<u32>,
     /// Of `last_epoch`. Their records are no probes of used space.
     spoofed: SpoofedFloods,
     pub noise_key: NoiseKey,
@@ -63,6 +69,9 @@ impl<F: AddressFamily> Tracker<F> {
             last_evicted_epoch: None,
             last_noisy_epoch: None,
             used_space: UsedSpace::default(),
+            slow_scans: SlowScans::new(rules),
+            closed_probes: None,
+            min_sampling_interval: None,
             spoofed: SpoofedFloods::default(),
             noise_key: NoiseKey::generate_key(),
             parallelism: Parallelism::SEQUENTIAL,
@@ -72,6 +81,7 @@ impl<F: AddressFamily> Tracker<F> {
     /// Must follow [`Self::finish_close`].
     pub fn update_rules(&mut self, old_rules: &Rules, rules: &Rules) {
         self.open_epoch.scan_outcome = None;
+        self.slow_scans.update_rules(rules);
         if !rules.scan_used_space {
             self.used_space = UsedSpace::default();
         }
@@ -115,6 +125,8 @@ impl<F: AddressFamily> Tracker<F> {
                 && !self.excluded_hosts.contains_value(observation.host)
             {
                 self.open_epoch.add_probe(Row::from_probe(observation));
+                let interval = self.min_sampling_interval.get_or_insert(u32::MAX);
+                *interval = observation.sampling_interval.min(*interval);
                 if self.open_epoch.is_full() {
                     self.shrink_tables(OpenEpoch::shrink_tables, rules);
                 }
@@ -222,6 +234,7 @@ impl<F: AddressFamily> Tracker<F> {
 
     pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
         self.shrink_tables(OpenEpoch::prepare_close, rules);
+        self.slow_scans.prepare_votes(epoch, &self.excluded_hosts, rules);
         // A later preparation is too close to the close to start again after a shrink.
         match mem::replace(&mut self.open_epoch.is_prepared, true) {
             true => self.update_prepared_votes(epoch, rules),
@@ -275,12 +288,22 @@ impl<F: AddressFamily> Tracker<F> {
         }
         output.report.activity.is_incomplete |= (self.last_evicted_epoch)
             .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
+        self.closed_probes = (rules.slow_window_epochs > 0).then_some(ClosedProbes {
+            tables: closed.probes,
+            is_noisy,
+            has_lost_probes: has_lost_probes || closed.has_dropped_votes,
+        });
         self.spoofed = spoofed;
         self.last_epoch = Some(epoch);
         let skipped_count = skipped_count.try_into().unwrap_or(u32::MAX);
         self.used_space.close_epoch(skipped_count, &self.spoofed, &self.noise_key, rules, output);
         self.is_unfinished = true;
         closed.dropped_entry_count + mem::take(&mut self.used_space.overflow_count)
+    }
+
+    /// Adds the votes for the slow scanners whose turn is `epoch`.
+    pub fn add_slow_votes(&mut self, epoch: Epoch, rules: &Rules, output: &mut Output) {
+        self.slow_scans.add_votes(epoch, &self.excluded_hosts, rules, output);
     }
 
     /// Does the part of the last close that its report does not depend on.
@@ -291,6 +314,10 @@ impl<F: AddressFamily> Tracker<F> {
             mark_late_noise(&mut self.late_entries, &self.windows, epoch, rules);
             Window::insert_entries(&mut self.windows, mem::take(&mut self.late_entries), epoch);
             self.open_epoch.scan_outcome = None;
+        }
+        if let Some(probes) = self.closed_probes.take() {
+            self.open_epoch.dropped_entry_count +=
+                self.slow_scans.add_probes(epoch, probes, &self.noise_key, rules);
         }
         if !mem::take(&mut self.is_unfinished) {
             return;

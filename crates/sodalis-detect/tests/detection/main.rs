@@ -35,6 +35,8 @@ mod scenario;
 mod setting_changes;
 mod settings;
 mod shapes;
+mod slow_scan_model;
+mod slow_scans;
 mod small_spoofing;
 mod split_connections;
 mod spoofing;

@@ -32,6 +32,7 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         flood_min_sampled_packets: 2,
         scan_min_destinations: 1,
         scan_used_space: false,
+        slow_scan_window_seconds: 0,
         flood_baseline_seconds: 0,
         flood_noise_packets_per_second: 0,
         flood_min_source_packets_per_second: 0,
@@ -49,6 +50,7 @@ fn create_settings_to_compare() -> (DetectionSettings, [DetectionSettings; 2]) {
         flood_min_sampled_packets: 100,
         scan_min_destinations: 30,
         scan_used_space: false,
+        slow_scan_window_seconds: 80,
         flood_baseline_seconds: 3600,
         flood_noise_packets_per_second: 40_000,
         flood_min_source_packets_per_second: 5_000,
@@ -77,6 +79,10 @@ fn create_records(index: u64) -> Vec<FlowRecord> {
                 add_probe([45, 3, count, 7], get_target(probe));
             }
         }
+    }
+    // Only the slow rule votes for these in a later epoch.
+    for source in (0..16).map(|network| IpAddr::from([51, index as u8, 16 * network, 7])) {
+        records.extend((0..5).map(|target| create_probe(source, target)));
     }
     let scanner = IpAddr::from([45, 4, 0, 7]);
     let targets = (0..40).map(|host| get_used_address(scanner, 60 + index as u8, host));

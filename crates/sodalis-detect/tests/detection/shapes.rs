@@ -110,6 +110,14 @@ fn new_resolver_with_the_victim_among_many_clients_is_learned_during_the_flood()
 }
 
 #[test]
+fn new_tunnels_beside_a_usual_one_of_the_same_length_are_not_listed() {
+    let (mut member, usual) = (create_member(), create_senders(Vector::Gre, 45, 1, 10_000));
+    (0..8).for_each(|_| _ = run_records(&mut member, usual.clone()));
+    let records = [usual, create_senders(Vector::Gre, 46, 20, 10_000)].concat();
+    assert_eq!(list_hosts(&run_records(&mut member, records)), [""; 0]);
+}
+
+#[test]
 fn warm_up_of_an_added_exporter_is_reported() {
     let mut member = create_idle_member();
     assert!(!member.run_epoch([create_server_data()]).has_warm_up);

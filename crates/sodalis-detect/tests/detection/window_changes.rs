@@ -7,7 +7,7 @@ use sodalis_flow::FlowRecord;
 
 use crate::traffic::*;
 
-fn copy_by_encoding<T: Serialize + DeserializeOwned>(value: &T) -> T {
+pub fn copy_by_encoding<T: Serialize + DeserializeOwned>(value: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
 }
 

@@ -78,7 +78,7 @@ impl<B: Backend> Descent<'_, B> {
         if hosts.nodes.is_empty() {
             return Ok(roles);
         }
-        // Each role of each host becomes a node with a row of one bit, so no spare bit is opened.
+        // Each role of each host becomes a node with a row of one bit.
         let locate_cell = |cell| (cell / ROLE_COUNT, 8 * (cell / ROLE_COUNT) + cell % ROLE_COUNT);
         let (positions, bits): (Vec<_>, Vec<_>) =
             (0..ROLE_COUNT * hosts.nodes.len()).map(locate_cell).unzip();

@@ -93,7 +93,7 @@ impl AttributeVotes {
         min_reporters: usize,
     ) -> Vec<Self> {
         let (mut details, is_linear) = (Vec::new(), are_rows_linear(rows.len(), min_reporters));
-        for &kind in Kind::ALL {
+        for kind in Kind::OPENED {
             let has_kind = |&position: &usize| {
                 sources[frontier.locate_source(position)].attributes.get_kinds().contains_flag(kind)
             };
@@ -356,7 +356,7 @@ fn plan_bands(BandVotes { frontier, bands }: &BandVotes) -> Plan<'_> {
 
 /// Returns the kinds, the services or vectors of each released kind, and zero in the other cells.
 fn select_flags(circuit: &mut CircuitBuilder, is_reached: Wire) -> Wire {
-    let is_shown = Kind::ALL.iter().fold(Wire::ZERO, |sum, kind| {
+    let is_shown = Kind::OPENED.iter().fold(Wire::ZERO, |sum, kind| {
         let shift = Attributes::KIND_BITS.start + kind.get_index();
         let spread = 1 << shift | create_mask(kind.get_detail_bits());
         let has_kind = circuit.move_cells(is_reached, CellMove { shift, mask: 1, spread });

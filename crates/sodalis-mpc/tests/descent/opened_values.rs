@@ -49,6 +49,7 @@ fn record_merge(consortium: &Consortium, reports: &[Report]) -> (Findings, Vec<E
 fn create_attributes(role: Role) -> Attributes {
     match role {
         Role::Scanner => Attributes::default().with_kind(Kind::Scan),
+        Role::SlowScanner => Attributes::default().with_kind(Kind::SlowScan),
         Role::Flooder => Attributes::default().with_vectors([Vector::Syn].into_iter().collect()),
         Role::Reflector => Attributes::default().with_vectors([Vector::Dns].into_iter().collect()),
     }

@@ -41,7 +41,13 @@ fn find_flags<F: Flag>(
 
 fn list_roles(vote: &Attributes) -> FlagSet<Role> {
     let scanner = vote.get_kinds().contains_flag(Kind::Scan).then_some(Role::Scanner);
-    vote.get_vectors().iter_flags().map(Vector::get_role).chain(scanner).collect()
+    let slow_scanner = vote.get_kinds().contains_flag(Kind::SlowScan).then_some(Role::SlowScanner);
+    vote.get_vectors()
+        .iter_flags()
+        .map(Vector::get_role)
+        .chain(scanner)
+        .chain(slow_scanner)
+        .collect()
 }
 
 pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
@@ -63,6 +69,8 @@ pub fn compute_findings(reports: &[Report], quorum: usize) -> Findings {
             let is_band = |band: &usize| *band <= votes.len() && 2 * band <= reports.len();
             let band = [5, 10, 20, 40, 80, 160, 320].into_iter().rfind(is_band).unwrap_or(0);
             let kinds = find_flags(votes.iter().map(|vote| vote.get_kinds()), quorum);
+            // Only the role of a host adds this kind.
+            let kinds = FlagSet::from_iter(kinds.iter_flags().filter(|&it| it != Kind::SlowScan));
             let list_details = |kind| votes.iter().filter(move |_| kinds.contains_flag(kind));
             let source = Source {
                 prefix: network,

@@ -6,7 +6,8 @@ use ipnet::IpNet;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The longest `scan_window_seconds`. It bounds the per-epoch state that a gateway retains.
+/// The longest `scan_window_seconds` and `slow_scan_window_seconds`. It bounds the per-epoch state
+/// that a gateway retains.
 const MAX_SCAN_WINDOW_SECONDS: u32 = 86_400;
 /// The longest `flood_window_seconds`.
 const MAX_FLOOD_WINDOW_SECONDS: u32 = 600;
@@ -34,6 +35,11 @@ pub struct DetectionSettings {
     pub scan_min_service_addresses: u32,
     /// Whether scans and brute force on used addresses are reported.
     pub scan_used_space: bool,
+    /// The long window over which a member adds up a host's probes of unused space, or 0. It votes on
+    /// them once in each window. An hour finds scanners of 150 packets a second instead of 2,000. It is
+    /// off because a member's absence then shows more of its sources. Turn it on if all members accept
+    /// that; see `journal/slow-scans.md`.
+    pub slow_scan_window_seconds: u32,
     /// Time constant of the ordinary rate that is subtracted from a destination's total, or 0.
     pub flood_baseline_seconds: u32,
     /// Standard deviation of the secret noise on the flood threshold.
@@ -65,6 +71,7 @@ impl Default for DetectionSettings {
             scan_min_destinations: 5,
             scan_min_service_addresses: 3,
             scan_used_space: true,
+            slow_scan_window_seconds: 0,
             flood_baseline_seconds: 300,
             flood_noise_packets_per_second: 20_000,
             flood_min_source_packets_per_second: 100,
@@ -83,6 +90,8 @@ pub enum DetectionSettingsError {
     ZeroSetting(&'static str),
     #[error("scan_window_seconds is {0}, expected at most {MAX_SCAN_WINDOW_SECONDS}")]
     WindowTooLong(u32),
+    #[error("slow_scan_window_seconds is {0}, expected at most {MAX_SCAN_WINDOW_SECONDS}")]
+    SlowWindowTooLong(u32),
     #[error("flood_window_seconds is {0}, expected at most {MAX_FLOOD_WINDOW_SECONDS}")]
     FloodWindowTooLong(u32),
     #[error("scan_min_destinations is {0}, expected at most {MAX_SCAN_MIN_DESTINATIONS}")]
@@ -134,6 +143,9 @@ impl DetectionSettings {
         }
         if self.scan_window_seconds > MAX_SCAN_WINDOW_SECONDS {
             return Err(DetectionSettingsError::WindowTooLong(self.scan_window_seconds));
+        }
+        if self.slow_scan_window_seconds > MAX_SCAN_WINDOW_SECONDS {
+            return Err(DetectionSettingsError::SlowWindowTooLong(self.slow_scan_window_seconds));
         }
         if self.flood_window_seconds > MAX_FLOOD_WINDOW_SECONDS {
             return Err(DetectionSettingsError::FloodWindowTooLong(self.flood_window_seconds));
@@ -188,6 +200,8 @@ mod tests {
         assert_eq!(validate_toml("scan_min_destinations = 257"), Err(TooManyDestinations(257)));
         assert_eq!(validate_toml("vote_repeat_percent = 101"), Err(InvalidRepeatPercent(101)));
         assert_eq!(validate_toml("flood_window_seconds = 601"), Err(FloodWindowTooLong(601)));
+        let slow_window = "slow_scan_window_seconds = 86401";
+        assert_eq!(validate_toml(slow_window), Err(SlowWindowTooLong(86_401)));
         let prefix = "8.8.8.8/24".parse().unwrap();
         assert_eq!(validate_toml("allowlist = ['8.8.8.8/24']"), Err(HostBitsSet(prefix)));
     }

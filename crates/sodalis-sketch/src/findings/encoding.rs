@@ -4,6 +4,7 @@ use ipnet::IpNet;
 use serde::Serialize;
 
 use super::{Findings, FindingsError, FindingsFormat, Source, version1, version2};
+use crate::attributes::OPENED_KIND_MASK;
 use crate::{FlagSet, Level, Measure, Prefix};
 
 const KIND_SHIFT: u32 = 24;
@@ -16,7 +17,7 @@ const SERVICE_SHIFT: u32 = VECTOR_SHIFT + LOW_VECTOR_COUNT;
 /// Returns the levels and flags of `source`, in a layout that is independent of the sketch's.
 pub(super) fn encode_source(source: &Source) -> u128 {
     let vectors = source.vectors.to_bits();
-    let mut low_bits = source.kinds.to_bits() << KIND_SHIFT
+    let mut low_bits = (source.kinds.to_bits() & OPENED_KIND_MASK) << KIND_SHIFT
         | (vectors & LOW_VECTOR_MASK) << VECTOR_SHIFT
         | source.services.to_bits() << SERVICE_SHIFT;
     for (measure, value) in source.get_measures() {
@@ -34,7 +35,7 @@ pub(super) fn decode_source(prefix: IpNet, min_members: u16, bits: u128) -> Sour
     Source {
         prefix,
         min_members,
-        kinds: FlagSet::from_bits(low_bits >> KIND_SHIFT),
+        kinds: FlagSet::from_bits(low_bits >> KIND_SHIFT & OPENED_KIND_MASK),
         hosts: Vec::new(),
         host_roles: Vec::new(),
         services: FlagSet::from_bits(low_bits >> SERVICE_SHIFT),

@@ -8,6 +8,7 @@ mod version2;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::attributes::OPENED_KIND_MASK;
 use crate::{Activity, Attributes, FlagSet, Kind, Measure, Prefix, Role, Service, Vector};
 
 /// An IPv4 /24 or IPv6 /48 that at least `min_reporters` members reported. So many members also
@@ -39,7 +40,7 @@ impl Source {
         Self {
             prefix,
             min_members,
-            kinds: attributes.get_kinds(),
+            kinds: FlagSet::from_bits(attributes.get_kinds().to_bits() & OPENED_KIND_MASK),
             hosts: Vec::new(),
             host_roles: Vec::new(),
             services: attributes.get_services(),
@@ -55,6 +56,13 @@ impl Source {
     pub fn add_host(&mut self, host: IpNet, roles: FlagSet<Role>) {
         self.hosts.push(host);
         self.host_roles.push(roles);
+        if roles.contains_flag(Role::SlowScanner) {
+            self.kinds.insert_flag(Kind::SlowScan);
+        }
+    }
+
+    fn has_slow_scanner(&self) -> bool {
+        self.host_roles.iter().any(|roles| roles.contains_flag(Role::SlowScanner))
     }
 
     /// Appends `hosts`, each with all roles that the kinds and vectors of `self` imply.
@@ -108,6 +116,9 @@ impl Source {
                 actual: self.host_roles.len(),
                 expected,
             });
+        }
+        if self.kinds.contains_flag(Kind::SlowScan) != self.has_slow_scanner() {
+            return Err(FindingsError::SlowScanMismatch { prefix });
         }
         check_prefix("sources", prefix, |source| source.level.is_source())?;
         check_order("hosts", &self.hosts, |&host| host)?;
@@ -205,6 +216,8 @@ pub enum FindingsError {
     InvalidLevel { prefix: IpNet, measure: Measure, value: u64 },
     #[error("source {prefix} has {actual} elements in host_roles, expected {expected}")]
     RoleCount { prefix: IpNet, actual: usize, expected: usize },
+    #[error("source {prefix} must have the kind slow_scan if and only if a host is a slow_scanner")]
+    SlowScanMismatch { prefix: IpNet },
     #[error("findings of format version 1 cannot have reflection ports or a vector after gre")]
     UnsupportedInVersion1,
     #[error("activity has an unordered or repeated flood, or a value that is not a level")]

@@ -10,7 +10,7 @@ use super::encoding::{
 };
 use super::{Findings, FindingsFormat, InvalidShard, Source};
 use crate::activity::SummaryWords;
-use crate::{Activity, FlagSet, Level, Port, Prefix, Protocol};
+use crate::{Activity, FlagSet, Kind, Level, Port, Prefix, Protocol};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Columns {
@@ -149,10 +149,16 @@ impl Columns {
                     offset.iter().fold(prefix.index, |index, &byte| index << 8 | u64::from(byte));
                 Prefix { level, index }.to_network()
             };
-            is_included(prefix, host_count).then(|| Source {
-                hosts: offsets.chunks(offset_size).map(decode_host).collect(),
-                host_roles: roles.iter().map(|&bits| FlagSet::from_bits(bits.into())).collect(),
-                ..decode_source(prefix.to_network(), min_members, bits)
+            is_included(prefix, host_count).then(|| {
+                let mut source = Source {
+                    hosts: offsets.chunks(offset_size).map(decode_host).collect(),
+                    host_roles: roles.iter().map(|&bits| FlagSet::from_bits(bits.into())).collect(),
+                    ..decode_source(prefix.to_network(), min_members, bits)
+                };
+                if source.has_slow_scanner() {
+                    source.kinds.insert_flag(Kind::SlowScan);
+                }
+                source
             })
         })
     }

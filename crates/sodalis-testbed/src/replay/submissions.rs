@@ -31,9 +31,11 @@ impl Replay {
     pub(super) fn build_submissions(
         &self,
         recording: &Recording,
-        detectors: Vec<Detector>,
+        mut detectors: Vec<Detector>,
         sender: mpsc::Sender<EpochSubmissions>,
     ) -> anyhow::Result<()> {
+        let layout_key = &self.consortium.get_latest().layout_key;
+        detectors.iter_mut().for_each(|detector| detector.set_layout_key(layout_key));
         let mut members: Vec<_> =
             detectors.into_iter().map(|detector| (detector, HashSet::new())).collect();
         for epoch in recording.list_active_epochs() {

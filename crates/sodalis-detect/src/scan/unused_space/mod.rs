@@ -6,7 +6,7 @@ pub mod open_epoch;
 pub mod recurrence;
 pub mod saved_entries;
 pub mod scan_rule;
-mod service_scan;
+pub mod service_scan;
 pub mod shrink;
 pub mod source_index;
 pub mod table;

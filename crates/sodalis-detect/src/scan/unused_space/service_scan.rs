@@ -15,6 +15,12 @@ pub fn is_single_packet<F: AddressFamily>(row: &Row<F>) -> bool {
     !(2..16).contains(&{ row.estimated_packets })
 }
 
+/// Returns whether `port` is a service port on which no ordinary client tries several stale addresses.
+pub fn is_rarely_dialed_service(protocol: u8, port: u16) -> bool {
+    // Monitors send pings, which have port 0. Clients try a domain's mail, name, web and time servers in turn.
+    is_service_port(protocol, port) && !matches!(port, 0 | 25 | 53 | 80 | 123 | 443)
+}
+
 /// Returns whether the window's `entries` of one host are single packets to one service port, each to another
 /// address, and at least `min_address_count` of them count.
 pub fn is_service_scan<F: AddressFamily>(entries: &[Entry<F>], min_address_count: u32) -> bool {
@@ -30,8 +36,6 @@ pub fn is_service_scan<F: AddressFamily>(entries: &[Entry<F>], min_address_count
             && entries[..index].iter().all(|other| other.get_target() != entry.get_target())
     };
     entries.iter().filter(|entry| !entry.is_provisional()).count() >= min_address_count as usize
-        && is_service_port(protocol, port)
-        // Monitors send pings, which have port 0. Clients try a domain's mail, name, web and time servers in turn.
-        && !matches!(port, 0 | 25 | 53 | 80 | 123 | 443)
+        && is_rarely_dialed_service(protocol, port)
         && entries.iter().enumerate().all(is_new_address)
 }

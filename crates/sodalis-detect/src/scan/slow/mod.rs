@@ -1,0 +1,296 @@
+//! The rule for slow scans of unused space.
+//!
+//! The [`log`] keeps each host's first probes since its source's last turn in the [`schedule`]. At the next
+//! turn, the [`rule`] judges them once. All members vote in that same epoch, so no vote is repeated.
+
+mod log;
+mod rule;
+mod schedule;
+
+use std::collections::hash_map;
+use std::mem;
+
+use foldhash::HashMap;
+use sodalis_protocol::Epoch;
+use sodalis_protocol::config::LayoutKey;
+
+use self::log::{Entry, Segment};
+pub use self::log::{LogChanges, ProbeLog};
+use self::schedule::Schedule;
+use crate::address::{AddressFamily, RangeSet};
+use crate::report::output::Output;
+use crate::scan::noise::Depth;
+use crate::scan::row::{COUNT_SCALE, Row};
+use crate::scan::targets::Target;
+use crate::scan::unused_space::table::Table;
+use crate::secret::{NoiseKey, SecretLimit};
+use crate::settings::{Rules, Structure};
+
+/// Once the window is nearly full, the new hosts of a whole window may take this part of its capacity. So
+/// a spoofed flood does not keep later scanners out.
+const RESERVE_DIVISOR: usize = 8;
+/// Beyond [`get_max_entry_count`], a host adds this many returns to its first target. They show that it is
+/// a client that goes through a long list of addresses again and again.
+const MAX_RETURN_COUNT: u32 = rule::MIN_RETRY_COUNT as u32;
+
+/// The probes of an epoch that has been closed.
+pub struct ClosedProbes<F: AddressFamily> {
+    pub tables: Vec<Table<F>>,
+    /// Whether many of them are spoofed.
+    pub is_noisy: bool,
+    pub has_lost_probes: bool,
+}
+
+/// What the log has of one host in its latest window.
+#[derive(Clone, Copy)]
+struct HostState {
+    /// See [`Schedule::get_window_number`].
+    window_number: u8,
+    entry_count: u16,
+    first_target_hash: u32,
+}
+
+impl HostState {
+    fn new(window_number: u8, first_target: Target) -> Self {
+        Self { window_number, entry_count: 0, first_target_hash: hash_target(first_target) }
+    }
+}
+
+fn hash_target(target: Target) -> u32 {
+    (target.0 ^ target.0 >> 32) as u32
+}
+
+/// Returns the entries that a host may add in one window: enough for every pattern of a scan.
+fn get_max_entry_count(rules: &Rules) -> u32 {
+    let max_count = u32::from(u16::MAX) - MAX_RETURN_COUNT;
+    rules.scan_min_probes.max(4 * rules.scan_min_destinations - 3).min(max_count)
+}
+
+#[derive(Default)]
+pub struct SlowScans<F: AddressFamily> {
+    schedule: Schedule,
+    log: ProbeLog<F>,
+    /// The entries of all segments of `log`.
+    entry_count: usize,
+    hosts: HashMap<F::Host, HostState>,
+    /// The votes of the open epoch, if they have been computed ahead of its close.
+    prepared_votes: Option<(Epoch, Output)>,
+}
+
+impl<F: AddressFamily> SlowScans<F> {
+    pub fn new(rules: &Rules) -> Self {
+        let mut scans = Self::default();
+        scans.update_rules(rules);
+        scans
+    }
+
+    pub fn update_rules(&mut self, rules: &Rules) {
+        let mut schedule = self.schedule;
+        schedule.epoch_count = rules.slow_window_epochs;
+        self.set_schedule(schedule);
+    }
+
+    pub fn set_layout_key(&mut self, key: &LayoutKey) {
+        self.set_schedule(self.schedule.with_layout_key(key));
+    }
+
+    fn set_schedule(&mut self, schedule: Schedule) {
+        self.prepared_votes = None;
+        if mem::replace(&mut self.schedule, schedule) != schedule {
+            self.restore_probes(self.save_probes());
+        }
+    }
+
+    pub fn save_probes(&self) -> ProbeLog<F> {
+        self.log.clone()
+    }
+
+    /// Replaces the probes by those of `log`, which may have been written under another schedule.
+    pub fn restore_probes(&mut self, log: ProbeLog<F>) {
+        let schedule = self.schedule;
+        *self = Self { schedule, ..Self::default() };
+        if schedule.epoch_count == 0 {
+            return;
+        }
+        self.log.last_incomplete_epoch = log.last_incomplete_epoch;
+        for Segment { epoch, entries } in log.segments {
+            for entry in entries.iter() {
+                self.update_host_state(entry, epoch).entry_count += 1;
+            }
+            self.append_segment(epoch, entries.to_vec());
+        }
+    }
+
+    /// Returns the state of the host of `entry`, which starts anew if its turn has passed before `epoch`.
+    fn update_host_state(&mut self, entry: &Entry<F>, epoch: Epoch) -> &mut HostState {
+        let window_number = self.schedule.get_window_number::<F>(entry.get_host(), epoch);
+        let new_state = HostState::new(window_number, entry.get_target());
+        let state = self.hosts.entry(entry.host).or_insert(new_state);
+        if state.window_number != window_number || state.entry_count == u16::MAX {
+            *state = new_state;
+        }
+        state
+    }
+
+    fn append_segment(&mut self, epoch: Epoch, mut entries: Vec<Entry<F>>) {
+        if !entries.is_empty() {
+            entries.sort_by_cached_key(|entry| self.schedule.get_phase::<F>(entry.get_host()));
+            self.entry_count += entries.len();
+            self.log.segments.push_back(Segment { epoch, entries: entries.into() });
+        }
+    }
+
+    /// Removes the segments that neither `epoch` nor a later one votes on, and those after `epoch`.
+    fn remove_expired_segments(&mut self, epoch: Epoch) {
+        if self.log.segments.back().is_some_and(|segment| segment.epoch > epoch) {
+            self.log.segments.retain(|segment| segment.epoch <= epoch);
+            self.restore_probes(self.save_probes());
+        }
+        let schedule = self.schedule;
+        let is_expired = |it: &mut Segment<F>| it.epoch + schedule.epoch_count.into() < epoch;
+        while let Some(segment) = self.log.segments.pop_front_if(is_expired) {
+            self.entry_count -= segment.entries.len();
+            for entry in segment.entries.iter() {
+                let window_number =
+                    schedule.get_window_number::<F>(entry.get_host(), segment.epoch);
+                if let hash_map::Entry::Occupied(state) = self.hosts.entry(entry.host)
+                    && state.get().window_number == window_number
+                {
+                    state.remove();
+                }
+            }
+        }
+    }
+
+    /// Adds the `probes` of the closed `epoch`. Returns the number of hosts that had no room.
+    pub fn add_probes(
+        &mut self,
+        epoch: Epoch,
+        probes: ClosedProbes<F>,
+        noise_key: &NoiseKey,
+        rules: &Rules,
+    ) -> usize {
+        self.remove_expired_segments(epoch);
+        // A hash table that has just doubled has over two slots for each host.
+        let entry_bytes = size_of::<Entry<F>>() + 2 * size_of::<(F::Host, HostState)>();
+        let capacity = rules.get_budget_bytes(Structure::SlowWindow) / entry_bytes;
+        let open_capacity = noise_key.draw_varying_limit(
+            SecretLimit::SlowWindowEntries,
+            epoch.0 as u32,
+            capacity / 2..capacity - capacity / RESERVE_DIVISOR,
+        );
+        let mut reserve_count =
+            (capacity / RESERVE_DIVISOR / self.schedule.epoch_count as usize).max(1);
+        let (mut entries, mut refused_count) = (Vec::new(), 0);
+        let threshold = u64::from(rules.scan_min_probes) * COUNT_SCALE;
+        // The partitions take turns at being first, so that the reserve favours no source.
+        let mut tables = probes.tables;
+        tables.rotate_left(epoch.0 as usize % F::PARTITION_COUNT);
+        for mut table in tables {
+            table.sort_rows();
+            table.visit_blocks(|rows, tallies| {
+                if probes.is_noisy
+                    && let Some(noise) = table.estimate_probe_noise(tallies)
+                {
+                    noise.mark_noise::<F>(tallies, threshold);
+                }
+                for tally in tallies.iter().filter(|tally| tally.depth == Depth::Host) {
+                    let rows = &rows[tally.get_row_range()];
+                    let entry_count = self.entry_count + entries.len();
+                    let needs_reserve =
+                        entry_count >= open_capacity && !self.hosts.contains_key(&{ rows[0].host });
+                    if entry_count >= capacity || (needs_reserve && reserve_count == 0) {
+                        refused_count += 1;
+                    } else {
+                        reserve_count -= usize::from(needs_reserve);
+                        self.add_host_rows(rows, epoch, rules, &mut entries);
+                    }
+                }
+            });
+        }
+        if refused_count > 0 || probes.has_lost_probes {
+            self.log.last_incomplete_epoch = Some(epoch);
+        }
+        self.append_segment(epoch, entries);
+        refused_count
+    }
+
+    /// Appends to `entries` those targets among the `rows` of one host that can still change its verdict.
+    fn add_host_rows(
+        &mut self,
+        rows: &[Row<F>],
+        epoch: Epoch,
+        rules: &Rules,
+        entries: &mut Vec<Entry<F>>,
+    ) {
+        let max_count = get_max_entry_count(rules);
+        let state = self.update_host_state(&Entry::from_rows(&rows[..1]), epoch);
+        let first_target_hash = state.first_target_hash;
+        let is_first_target =
+            |row: &Row<F>| hash_target(Target::from_row(row)) == first_target_hash;
+        let mut rows = match u32::from(state.entry_count) {
+            count if count < max_count => rows.to_vec(),
+            count if count < max_count + MAX_RETURN_COUNT => {
+                rows.iter().copied().filter(is_first_target).collect()
+            }
+            _ => return,
+        };
+        // A restore takes the host's first entry for its first target.
+        rows.sort_unstable_by_key(|row| (!is_first_target(row), Target::from_row(row).0));
+        let targets = rows.chunk_by(|a, b| Target::from_row(a) == Target::from_row(b));
+        for rows in targets.take(max_count.saturating_sub(state.entry_count.into()).max(1) as usize)
+        {
+            entries.push(Entry::from_rows(rows));
+            state.entry_count += 1;
+        }
+    }
+
+    /// Does the work of [`Self::add_votes`] ahead of the close. It depends on no probe of `epoch`.
+    pub fn prepare_votes(
+        &mut self,
+        epoch: Epoch,
+        excluded_hosts: &RangeSet<F::Host>,
+        rules: &Rules,
+    ) {
+        let schedule = self.schedule;
+        if schedule.epoch_count == 0 || self.prepared_votes.as_ref().is_some_and(|it| it.0 == epoch)
+        {
+            return;
+        }
+        let due_phase = schedule.get_due_phase(epoch);
+        let get_phase = |entry: &Entry<F>| schedule.get_phase::<F>(entry.get_host());
+        let is_in_window = |it: Epoch| it < epoch && epoch <= it + schedule.epoch_count.into();
+        let mut probes = Vec::new();
+        for segment in self.log.segments.iter().filter(|segment| is_in_window(segment.epoch)) {
+            let start = segment.entries.partition_point(|entry| get_phase(entry) < due_phase);
+            let entries =
+                segment.entries[start..].iter().take_while(|it| get_phase(it) == due_phase);
+            let entries = entries.filter(|entry| !excluded_hosts.contains_value(entry.host));
+            probes.extend(entries.map(|&entry| (entry, segment.epoch)));
+        }
+        probes.sort_by_key(|(entry, _)| entry.get_host());
+        let mut output = Output::default();
+        let get_source = |(entry, _): &rule::Probe<F>| F::get_source(entry.get_host());
+        for probes in probes.chunk_by(|a, b| get_source(a) == get_source(b)) {
+            rule::vote_on_source(probes, rules, &mut output);
+        }
+        output.report.activity.is_incomplete =
+            self.log.last_incomplete_epoch.is_some_and(is_in_window);
+        self.prepared_votes = Some((epoch, output));
+    }
+
+    /// Adds the votes for the slow scanners whose turn is `epoch` to `output`.
+    pub fn add_votes(
+        &mut self,
+        epoch: Epoch,
+        excluded_hosts: &RangeSet<F::Host>,
+        rules: &Rules,
+        output: &mut Output,
+    ) {
+        self.prepare_votes(epoch, excluded_hosts, rules);
+        if let Some((_, votes)) = self.prepared_votes.take() {
+            output.report.activity.is_incomplete |= votes.report.activity.is_incomplete;
+            output.merge_output(votes);
+        }
+    }
+}
