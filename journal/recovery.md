@@ -14,7 +14,7 @@ reports. Each wrong guess had got another rule, and these remained:
 
 A group whose Raft log starts empty signs nothing about the outcome of an epoch that closed before that start. A backup has no log, and
 `sodalis recovery restore` deletes the log of a snapshot. So there is no state called "restored", and nothing to infer. `sodalis group init` lifts the rule.
-If too few groups remember an epoch, three operators sign a checkpoint. [The runbook](../docs/operating/recovery.md) has the steps.
+If too few groups remember an epoch, three operators sign a checkpoint. [The runbook](../docs/runbooks/restore.md) has the steps.
 
 ## Where the first design was wrong
 

@@ -22,4 +22,5 @@ mod service_unit;
 mod submissions;
 mod support;
 mod thresholds;
+mod troubleshooting;
 mod verify;

@@ -1,69 +1,45 @@
-//! Runs the shell blocks of `docs/operating/recovery.md`, and compares their output with the page's.
+//! Runs the shell blocks of `docs/runbooks/restore.md`, and compares their output with the page's.
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::Path;
-use std::process::Command;
 
 use sodalis_protocol::ledger::{AbortReason, EpochResult};
-use sodalis_protocol::{Digest, Epoch, GroupSet};
+use sodalis_protocol::{Epoch, GroupSet};
 
+use crate::support::page::{Step, assert_output, parse_steps, try_shell_script};
 use crate::support::{TestCluster, create_command, create_probes, list_prefixes, wait_until};
 
-const RUNBOOK: &str = include_str!("../../../../docs/operating/recovery.md");
+const RUNBOOK: &str = include_str!("../../../../docs/runbooks/restore.md");
 const GATEWAYS: [&str; 6] = ["m01", "m02", "m03", "m04", "m05", "m06"];
 
-/// Returns the code blocks in `language` under the heading that starts with `heading`.
-fn list_blocks(heading: &str, language: &str) -> Vec<&'static str> {
-    let mut sections = RUNBOOK.split("\n#").map(|section| section.trim_start_matches(['#', ' ']));
-    let section = sections.find(|section| section.starts_with(heading)).unwrap();
-    section
-        .split("```")
-        .filter_map(|block| block.strip_prefix(language)?.strip_prefix('\n'))
-        .collect()
+/// Returns the steps under the heading that starts with `heading`.
+fn list_steps(heading: &str) -> Vec<Step> {
+    let steps = parse_steps(RUNBOOK).into_iter();
+    steps.filter(|((it, _), _)| it.starts_with(heading)).map(|(_, step)| step).collect()
 }
 
-/// Requires `output` to contain `expected`, apart from its numbers, hashes and ellipses.
-#[track_caller]
-fn assert_output(output: &str, expected: &str) {
-    let is_fixed = |word: &&str| {
-        *word != "…"
-            && word.parse::<Digest>().is_err()
-            && !word.starts_with(|it: char| it.is_ascii_digit())
-    };
-    let [output, expected] = [output, expected]
-        .map(|text| Vec::from_iter(text.split_whitespace().filter(is_fixed)).join(" "));
-    let expected = expected.trim_start_matches("error: ");
-    assert!(output.contains(expected), "expected {expected:?} in {output:?}");
-}
-
-/// Runs `script` as the operator of `node`, in the node's directory. Returns the error output if it fails.
+/// Runs `script` as the operator of `node`, in the node's directory.
 fn try_script(cluster: &TestCluster, script: &str, node: &str) -> Result<String, String> {
     let directory = cluster.get_process_path(node, "");
     let exchange = cluster.get_path().join("exchange");
     fs::create_dir_all(&exchange).unwrap();
-    let binary_directory = Path::new(env!("CARGO_BIN_EXE_sodalis")).parent().unwrap();
-    let output = Command::new("sh")
-        .args(["-euc", script])
-        .current_dir(&directory)
-        .env("PATH", format!("{}:/usr/bin:/bin", binary_directory.display()))
-        .env("NODE", &directory)
-        .env("GROUP", &node[..1])
-        .env("EXCHANGE", exchange)
-        .env("BACKUP", cluster.get_path().join("backup"))
-        .output()
-        .unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
-    if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    let variables = [
+        ("NODE", directory.clone()),
+        ("GROUP", node[..1].into()),
+        ("EXCHANGE", exchange),
+        ("BACKUP", cluster.get_path().join("backup")),
+    ];
+    try_shell_script(script, &directory, variables)
 }
 
 fn try_step(cluster: &TestCluster, heading: &str, node: &str) -> Result<(), String> {
-    let output = try_script(cluster, list_blocks(heading, "sh")[0], node)?;
-    if let Some(expected) = list_blocks(heading, "text").first() {
+    let step = &list_steps(heading)[0];
+    let output = try_script(cluster, step.script, node)?;
+    if let Some(expected) = step.expected_outputs.first() {
         let group = format!("group {}", &node[..1]);
         // On a loaded machine, one group may not report in time.
         let expected = expected.replace("groups a, b, c and d", "");
-        assert_output(&output, &expected.replace("a1", node).replace("group a", &group));
+        assert_output(&output, &expected.replace("group a", &group));
     }
     Ok(())
 }
@@ -133,7 +109,7 @@ fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission()
         let error = try_step(&cluster, "3.", "b1").unwrap_err();
         error.contains(": m06").then_some(error)
     });
-    assert_output(&error, list_blocks("3.", "text")[1]);
+    assert_output(&error, list_steps("3.")[0].expected_outputs[1]);
     cluster.spawn_process("m06", &[]);
     // Each success shows that a group has the ledgers of all gateways.
     for operator in operators {
@@ -185,7 +161,8 @@ fn check_result(cluster: &TestCluster, gateway: &str, expected: &EpochResult) {
 fn runbook_hands_a_lost_group_of_three_to_a_successor() {
     let mut cluster = TestCluster::start_processes("--members 6");
     let earlier_result = cluster.wait_for_contributors(6);
-    let (blocks, survivors) = (list_blocks("Replace one of three", "sh"), ["a1", "b1"]);
+    let blocks = Vec::from_iter(list_steps("Replace one of three").iter().map(|it| it.script));
+    let survivors = ["a1", "b1"];
     survivors.iter().for_each(|node| create_operator_files(&cluster, node));
     for node in ["c1", "c2", "c3"] {
         cluster.kill_process(node);

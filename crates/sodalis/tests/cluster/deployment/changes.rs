@@ -6,11 +6,13 @@ use nix::sys::signal::Signal;
 use sodalis_host::get_unix_millis;
 
 use super::{CREATE_MEMBER_KEYS, Deployment, INSTALL, Operator};
+use crate::support::page::assert_output;
 use crate::support::wait_until;
 
 const SIGN: &str = "Sign a proposal";
 const SIGN_OFFLINE: &str = "Sign offline";
 const ADD_MEMBER: &str = "Add a member";
+const REPLACE_OPERATOR: &str = "Replace the operator";
 const ROTATE: &str = "Rotate a key";
 const APPROVE: (&str, usize) = ("Approve a new operator", 0);
 
@@ -35,7 +37,11 @@ impl Proposal {
 
 impl Deployment {
     fn propose_version(&mut self, heading: &'static str, variables: &[(&str, &str)]) -> Proposal {
-        Proposal::from_output(&self.run_as_operator(self.operators[0], (heading, 0), variables))
+        let output = self.run_as_operator(self.operators[0], (heading, 0), variables);
+        if heading == REPLACE_OPERATOR {
+            assert_output(&output, self.guide.get_expected_output((heading, 0)));
+        }
+        Proposal::from_output(&output)
     }
 
     fn sign_proposal(&mut self, proposal: &Proposal, operator_indices: &[usize]) {
@@ -151,7 +157,7 @@ impl Deployment {
     pub(super) fn replace_group(&mut self) {
         self.kill_group(self.operators[2]);
         self.operators[2] = Operator { directory: "sixth", group: "c", machine_base: 60 };
-        self.admit_operator("Replace a lost group", self.operators[2], self.operators[3]);
+        self.admit_operator(REPLACE_OPERATOR, self.operators[2], self.operators[3]);
     }
 
     /// Member `m6` approves only after the ledger has recorded the version.
@@ -171,9 +177,15 @@ impl Deployment {
             self.guide.run_block(member, APPROVE, &variables);
         }
         self.wait_for_status("5 of 6 members have approved the new operator (missing: m6)");
+        if heading == REPLACE_OPERATOR {
+            self.wait_for_output(self.operators[0], (heading, 1));
+        }
         self.sign_proposal(&proposal, &[0, 1]);
         self.sign_offline(&proposal, offline_signer);
         self.wait_for_record(&proposal);
+        if heading == REPLACE_OPERATOR {
+            self.wait_for_output(self.operators[0], (heading, 2));
+        }
         self.install_history(operator.directory);
         self.set_up_node(operator, 1);
         let has_problem = |deployment: &Self, member| {

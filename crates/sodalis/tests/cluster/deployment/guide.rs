@@ -6,17 +6,21 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Child;
 
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use crate::common::TIMEOUT;
+use crate::support::page::{Step, parse_steps, try_shell_script};
 use crate::support::{create_command, send_signal, wait_until};
 
 const GUIDE: &str = concat!(
     include_str!("../../../../../docs/operating/deployment.md"),
-    include_str!("../../../../../docs/operating/join.md")
+    include_str!("../../../../../docs/operating/join.md"),
+    include_str!("../../../../../docs/runbooks/lost-node.md"),
+    include_str!("../../../../../docs/runbooks/lost-operator.md"),
+    include_str!("../../../../../docs/runbooks/maintenance.md"),
 );
 /// What differs on one machine, and in a test that cannot wait for two days.
 const SUBSTITUTIONS: [(&str, &str); 4] = [
@@ -28,7 +32,7 @@ const SUBSTITUTIONS: [(&str, &str); 4] = [
 
 pub struct Guide {
     /// The shell blocks under each heading.
-    blocks: BTreeMap<(&'static str, usize), &'static str>,
+    blocks: BTreeMap<(&'static str, usize), Step>,
     executed_blocks: BTreeSet<(&'static str, usize)>,
     /// Reserves the /24 of loopback addresses that contains its own.
     network: TcpListener,
@@ -40,20 +44,12 @@ pub struct Guide {
 
 impl Guide {
     pub fn new() -> Self {
-        let sections = GUIDE.split("\n#").filter_map(|section| section.split_once('\n'));
-        let blocks = sections.flat_map(|(heading, text)| {
-            let blocks =
-                text.split("```sh\n").skip(1).map(|block| block.split("```").next().unwrap());
-            blocks
-                .enumerate()
-                .map(move |(index, block)| ((heading.trim_matches(['#', ' ']), index), block))
-        });
         let network = (0..=255)
             .find_map(|octet| TcpListener::bind((Ipv4Addr::new(127, 74, octet, 254), 7400)).ok());
         let root = TempDir::new().unwrap();
         fs::create_dir(root.path().join("exchange")).unwrap();
         Self {
-            blocks: blocks.collect(),
+            blocks: parse_steps(GUIDE),
             executed_blocks: BTreeSet::new(),
             network: network.unwrap(),
             processes: BTreeMap::new(),
@@ -85,7 +81,9 @@ impl Guide {
         self.executed_blocks.insert(block);
         let script = SUBSTITUTIONS
             .iter()
-            .fold(self.blocks[&block].to_owned(), |script, (old, new)| script.replace(old, new));
+            .fold(self.blocks[&block].script.to_owned(), |script, (old, new)| {
+                script.replace(old, new)
+            });
         self.try_script(party, &script, variables)
     }
 
@@ -95,20 +93,15 @@ impl Guide {
         script: &str,
         variables: &[(&str, &str)],
     ) -> Result<String, String> {
-        let binary_directory = Path::new(env!("CARGO_BIN_EXE_sodalis")).parent().unwrap();
         fs::create_dir_all(self.get_path(party)).unwrap();
-        let output = Command::new("sh")
-            .args(["-euc", script])
-            .current_dir(self.get_path(party))
-            .env("PATH", format!("{}:/usr/bin:/bin", binary_directory.display()))
-            .env("EXCHANGE", self.get_path("exchange"))
-            .env("NETWORK", format!("{}/24", self.get_host(0)))
-            .envs(variables.iter().copied())
-            .output()
-            .unwrap();
-        let [stdout, stderr] =
-            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+        let (exchange, network) = (self.get_path("exchange"), format!("{}/24", self.get_host(0)));
+        let common = [("EXCHANGE", exchange.to_str().unwrap()), ("NETWORK", &network)];
+        try_shell_script(script, &self.get_path(party), [&common, variables].concat())
+    }
+
+    /// Returns the output that the page shows for `block`.
+    pub fn get_expected_output(&self, block: (&'static str, usize)) -> &'static str {
+        self.blocks[&block].expected_outputs[0]
     }
 
     pub fn run_block(

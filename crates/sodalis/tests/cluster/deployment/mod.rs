@@ -20,14 +20,15 @@ use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_protocol::{Consortium, Epoch};
 use sodalis_sketch::LayoutParameters;
 
+use crate::support::page::{assert_output, matches_output};
 use crate::support::{acquire_cluster_permit, create_command, list_prefixes, wait_until};
 
 const AGREE: &str = "Agree on a configuration";
-const CHANGE_NODES: &str = "Change a group's nodes";
+const REPLACE_NODE: &str = "Replace the node";
 const CREATE_MEMBER_KEYS: (&str, usize) = ("Create the member's keys", 0);
 const INSTALL: (&str, usize) = ("Install the configuration", 0);
 const SHOW_STATUS: (&str, usize) = ("Send flows", 0);
-const MAINTAIN: &str = "Stop a group for maintenance";
+const MAINTAIN: &str = "Stop a whole group";
 const SCANNER: &str = "11.1.2.3";
 /// The deadlines are long, so that a loaded machine delays an epoch instead of failing it.
 const SETTINGS: &str = "
@@ -76,6 +77,16 @@ impl Deployment {
             ("HOST3", &hosts[2]),
         ];
         self.guide.run_block(operator.directory, block, &[&own, variables].concat())
+    }
+
+    /// Repeats `block` until it prints what its page shows.
+    fn wait_for_output(&mut self, operator: Operator, block: (&'static str, usize)) {
+        let expected = self.guide.get_expected_output(block);
+        let node = format!("{}2", operator.group);
+        wait_until(&format!("{block:?} prints {expected}"), || {
+            let output = self.guide.try_block(operator.directory, block, &[("NODE", &node)]);
+            output.ok().filter(|output| matches_output(output, expected))
+        });
     }
 
     fn create_member(&mut self, member: &str) {
@@ -242,11 +253,14 @@ impl Deployment {
 
     fn replace_node(&mut self) {
         let operator = self.operators[0];
+        self.wait_for_output(operator, ("Restart one node", 0));
+        self.guide.stop_service("first/a1", Signal::SIGKILL);
+        self.wait_for_output(operator, ("Find the node", 0));
         self.start_node(operator, 4);
         self.guide.wait_for_text((operator.machine_base + 4, 7401), "/healthz", None);
-        self.run_as_operator(operator, (CHANGE_NODES, 0), &[]);
-        self.guide.stop_service("first/a1", Signal::SIGTERM);
-        self.run_as_operator(operator, (CHANGE_NODES, 1), &[]);
+        self.run_as_operator(operator, (REPLACE_NODE, 0), &[]);
+        let output = self.run_as_operator(operator, (REPLACE_NODE, 1), &[]);
+        assert_output(&output, self.guide.get_expected_output((REPLACE_NODE, 1)));
     }
 
     /// Stops all nodes of group c. Results, the status and backups do not need them.
@@ -254,17 +268,19 @@ impl Deployment {
         let (operator, variables) = (self.operators[2], [("NODE", "c1")]);
         let nodes = [1, 2, 3].map(|number| format!("third/c{number}"));
         self.wait_for_healthy_groups();
-        self.run_as_operator(operator, (MAINTAIN, 0), &variables);
+        let output = self.run_as_operator(operator, (MAINTAIN, 0), &variables);
+        assert_output(&output, self.guide.get_expected_output((MAINTAIN, 0)));
         let error = self.guide.try_block("second", (MAINTAIN, 0), &[("NODE", "b1")]).unwrap_err();
         assert!(error.contains("group c is in maintenance"), "{error}");
         nodes.iter().for_each(|node| self.guide.stop_service(node, Signal::SIGTERM));
         self.wait_for_all_members(self.get_current_epoch());
         let status = self.wait_for_status("warning: group c is not healthy");
         assert!(status.contains("the spare is group c"), "{status}");
+        self.wait_for_output(operator, (MAINTAIN, 1));
         self.guide.run_block("m2", ("Back up", 0), &[]);
         nodes.iter().for_each(|node| self.guide.start_service("aggregator", node));
         self.wait_for_healthy_groups();
-        self.run_as_operator(operator, (MAINTAIN, 1), &variables);
+        self.run_as_operator(operator, (MAINTAIN, 2), &variables);
         wait_until("the maintenance has ended", || {
             (!self.wait_for_status("the spare is").contains("maintenance")).then_some(())
         });

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod member;
+pub mod page;
 mod traffic;
 
 use std::path::Path;
