@@ -133,7 +133,7 @@ struct Shared {
     collector_file: SavedFile<SavedCollectors>,
     reachability_gauges: Family<[(&'static str, String); 1], Gauge>,
     reports: watch::Sender<Option<(Epoch, Arc<Report>)>>,
-    evidence: Mutex<(Option<Epoch>, Arc<Evidence>)>,
+    evidence: watch::Sender<(Option<Epoch>, Arc<Evidence>)>,
     late_batches: Counter,
     discarded_batches: Counter,
 }
@@ -192,7 +192,7 @@ impl Intake {
             collectors: watch::Sender::default(),
             reachability_gauges: Family::default(),
             reports: watch::Sender::default(),
-            evidence: Mutex::default(),
+            evidence: watch::Sender::default(),
             late_batches,
             discarded_batches: Counter::default(),
         });
@@ -238,17 +238,22 @@ impl Intake {
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
         let report = Arc::new(report);
         shared.reports.send_replace(Some((epoch, report.clone())));
-        let mut latest = shared.evidence.lock();
-        for warning in evidence.list_new_warnings(&latest.1) {
+        let evidence = Arc::new(evidence);
+        let (_, previous) = shared.evidence.send_replace((Some(epoch), evidence.clone()));
+        for warning in evidence.list_new_warnings(&previous) {
             tracing::warn!(epoch = epoch.0, "{warning}");
         }
-        *latest = (Some(epoch), Arc::new(evidence));
         ClosedEpoch { report, losses }
     }
 
     /// Yields each report, from its close until shortly before the next one.
     pub fn watch_reports(&self) -> watch::Receiver<Option<(Epoch, Arc<Report>)>> {
         self.shared.reports.subscribe()
+    }
+
+    /// Yields the epoch that was closed last, and its evidence.
+    pub fn watch_evidence(&self) -> watch::Receiver<(Option<Epoch>, Arc<Evidence>)> {
+        self.shared.evidence.subscribe()
     }
 
     /// Stops expecting a collector that has been shut down for good.
@@ -308,7 +313,7 @@ impl Intake {
     }
 
     pub fn get_status(&self) -> IntakeStatus {
-        let (epoch, evidence) = self.shared.evidence.lock().clone();
+        let (epoch, evidence) = self.shared.evidence.borrow().clone();
         let snapshots = self.shared.collectors.borrow().list_snapshots();
         let collectors = snapshots.into_iter().map(CollectorStatus::new).collect();
         IntakeStatus { collectors, epoch, evidence }

@@ -90,6 +90,7 @@ struct Alert {
     epoch: Epoch,
     vector: Vector,
     packets: f32,
+    bytes: u64,
     is_spoofed: bool,
 }
 
@@ -105,13 +106,18 @@ impl Alerts {
         vector: Vector,
         surge: Surge,
         spoofed: &SpoofedFloods,
+        destinations: &Destinations,
         epoch: Epoch,
     ) {
         // The rate is published as a level, so it has the same noise as the threshold.
         let noise = surge.threshold.packets * (1.0 - 1.0 / surge.noise_factor);
         let excess = surge.excess.packets.max(surge.initial_packets.unwrap_or(0.0));
         let packets = (excess - noise).max(excess / 2.0);
-        self.0.insert(key, Alert { epoch, vector, packets, is_spoofed: spoofed.0.contains(&key) });
+        // In a warm-up, the flood is still part of the baseline.
+        let initial_buckets = surge.initial_packets.and(destinations.get_buckets(key));
+        let bytes = initial_buckets.map_or(surge.excess, Buckets::find_peak).bytes as u64;
+        let is_spoofed = spoofed.0.contains(&key);
+        self.0.insert(key, Alert { epoch, vector, packets, bytes, is_spoofed });
     }
 
     pub fn retain_epochs(&mut self, is_retained: impl Fn(Epoch) -> bool) {
@@ -119,19 +125,28 @@ impl Alerts {
     }
 
     pub fn write_alerts<F: AddressFamily>(&self, epoch_seconds: u32, output: &mut Output) {
-        let mut packets = HashMap::<_, f32>::default();
+        let mut totals = HashMap::default();
         for (key, alert) in &self.0 {
-            *packets.entry((key.get_destination().to_network::<F>(), alert.vector)).or_default() +=
-                alert.packets;
+            let prefix = key.get_destination().to_network::<F>();
+            let empty = Alert { packets: 0.0, bytes: 0, ..*alert };
+            let total = totals.entry((prefix, alert.vector)).or_insert(empty);
+            total.packets += alert.packets;
+            total.bytes = total.bytes.saturating_add(alert.bytes);
+            total.epoch = total.epoch.max(alert.epoch);
+            total.is_spoofed |= alert.is_spoofed;
             if alert.is_spoofed {
                 output.report.activity.spoofed_floods.insert_flag(alert.vector);
             }
         }
         let floods = &mut output.evidence.flooded_destinations;
-        for ((prefix, vector), packets) in packets {
-            let packets_per_second = (packets / epoch_seconds as f32).ceil() as u64;
-            floods.push(FloodedDestination { prefix, vector, packets_per_second });
-        }
+        floods.extend(totals.into_iter().map(|((prefix, vector), total)| FloodedDestination {
+            prefix,
+            vector,
+            packets_per_second: (total.packets / epoch_seconds as f32).ceil() as u64,
+            bits_per_second: total.bytes.saturating_mul(8) / u64::from(epoch_seconds),
+            spoofed: total.is_spoofed,
+            last_epoch: total.epoch,
+        }));
     }
 }
 

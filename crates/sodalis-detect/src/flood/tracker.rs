@@ -295,7 +295,7 @@ impl<F: AddressFamily> FloodTracker<F> {
                 }
                 _ => continue,
             };
-            self.alerts.add_alert(key, vector, *surge, &self.spoofed, epoch);
+            self.alerts.add_alert(key, vector, *surge, &self.spoofed, &self.destinations, epoch);
             for key in [key, key.to_region::<F>()] {
                 self.destinations.limit_rise(key, max_rise, rules);
             }

@@ -7,6 +7,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use serde::Serialize;
+use sodalis_protocol::Epoch;
 use sodalis_sketch::{FlagSet, Kind, Service, Vector};
 
 use crate::scan::noise::RaisedZones;
@@ -80,6 +81,12 @@ pub struct FloodedDestination {
     pub vector: Vector,
     /// The rate above the baseline, with the noise of the threshold.
     pub packets_per_second: u64,
+    /// The rate above the baseline.
+    pub bits_per_second: u64,
+    /// Whether the sources look random.
+    pub spoofed: bool,
+    /// The newest epoch that had the flood. It stays in the list for the flood window.
+    pub last_epoch: Epoch,
 }
 
 /// A threshold that was raised above the noise of randomly spoofed sources.

@@ -45,7 +45,9 @@ fn report_needs_the_destination_rate_and_ten_sampled_packets() {
     let output = run_flood(981);
     assert_eq!(list_sources(&output.report), ["46.0.0.0/24"]);
     assert_eq!(output.report.activity.flood_rates, [(Vector::Ntp, 100_000)].into());
-    assert_eq!(output.evidence.flooded_destinations[0].prefix, parse_prefix("198.18.1.0/24"));
+    let flood = &output.evidence.flooded_destinations[0];
+    assert_eq!(flood.prefix, parse_prefix("198.18.1.0/24"));
+    assert_eq!(flood.bits_per_second, 100_000 * 8 * 468);
 }
 
 #[test]
