@@ -7,7 +7,9 @@
 //! its period. It is trained on other sources under the same policy.
 //!
 //! The further arguments `scan_window_seconds=60 scan_min_probes=2` model reflectors instead of scanners.
-//! The row for 50 s is then the vote that `flood_window_seconds` holds.
+//! The row for 50 s is then the vote that `flood_window_seconds` holds, and the one for 80 s its longest.
+//!
+//! `slow_scan_window_seconds=3600` adds slower scanners, and compares the rules with and without that window.
 
 #[path = "../tests/detection/traffic.rs"]
 mod traffic;
@@ -41,7 +43,14 @@ enum Policy {
     Scheduled,
     /// Only those since the source's last release, and since the member's last absence.
     UntilReleased,
+    /// None, but it votes on the slow scan window at the source's turns. The lifetime is that window.
+    SlowScans,
 }
+
+/// The epochs of the scan window, `scan_min_probes`, and the epochs of the slow scan window.
+type ScanRule = (usize, i64, usize);
+/// The probes that suffice in the slow scan window.
+const MIN_SLOW_COUNT: usize = 3;
 
 struct Source {
     seed: u64,
@@ -49,22 +58,27 @@ struct Source {
     period: usize,
     /// For each epoch, a bit for each member at which the source meets the scan rule.
     reporters: Vec<u64>,
-    /// The union of `reporters`.
+    /// The same for the slow rule, in each of its windows.
+    slow_reporters: Vec<u64>,
+    /// The union of `reporters` and `slow_reporters`.
     members: u64,
 }
 
 impl Source {
     /// A scanner reaches 5% to 25% of the members. A sequential one spends 30 s on each, every 10 to
-    /// 60 minutes. Another leaves 10 to 10,000 records in a window at the largest member.
+    /// 60 minutes. Another leaves 10 to 10,000 records in a window at the largest member, or
+    /// from 1 with a slow scan window.
     fn generate_source(
         seed: u64,
         epoch_count: usize,
         sequential_percent: u32,
         churn_percent: u32,
-        (window_epochs, min_count): (usize, i64),
+        (window_epochs, min_count, slow_epochs): ScanRule,
     ) -> Self {
         let rng = &mut SeededRng::seed_from_u64(seed);
-        let (rate, reach) = (10f64.powf(rng.random_range(1.0..4.0)), rng.random_range(0.05..0.25));
+        let min_exponent = f64::from(slow_epochs == 0);
+        let (rate, reach) =
+            (10f64.powf(rng.random_range(min_exponent..4.0)), rng.random_range(0.05..0.25));
         let period =
             if rng.random_ratio(sequential_percent, 100) { rng.random_range(60..360) } else { 1 };
         // With churn, it is active for 5 to 60 minutes and then pauses for as long.
@@ -72,12 +86,21 @@ impl Source {
             (rng.random_ratio(churn_percent, 100), rng.random_range(30..360));
         let phase = rng.random_range(0..100_000);
         let members = Vec::from_iter((0..MEMBER_COUNT).filter(|_| rng.random_bool(reach)));
-        let mut reporters = vec![0; epoch_count];
+        let (mut reporters, mut slow_reporters) = (vec![0; epoch_count], Vec::new());
         for (rank, &member) in members.iter().enumerate() {
             let mean = rate * (member as f64 + 1.0).powf(-0.8) / WINDOW_EPOCHS as f64;
             let limit = (-if period > 1 { 8.0 } else { mean.min(8.0) }).exp();
             let (mut counts, mut window_count) = (vec![0; window_epochs], 0);
+            let (mut slow_count, mut turn_index) = (0, 0);
             for (epoch, reporters) in reporters.iter_mut().enumerate() {
+                if slow_epochs > 0 && (epoch + seed as usize).is_multiple_of(slow_epochs) {
+                    // The first window began before the model.
+                    let count =
+                        std::mem::take(&mut slow_count) * slow_epochs / epoch.clamp(1, slow_epochs);
+                    slow_reporters.resize(slow_reporters.len().max(turn_index + 1), 0);
+                    slow_reporters[turn_index] |= u64::from(count >= MIN_SLOW_COUNT) << member;
+                    turn_index += 1;
+                }
                 let is_active = match period {
                     1 => !has_churn || (epoch + phase) / run_epochs % 2 == 0,
                     _ => (epoch + phase) % period / 3 == rank,
@@ -86,12 +109,14 @@ impl Source {
                 while product > limit {
                     (count, product) = (count + 1, product * rng.random::<f64>());
                 }
+                slow_count += count as usize;
                 window_count +=
                     count - std::mem::replace(&mut counts[epoch % window_epochs], count);
                 *reporters |= u64::from(count > 0 && window_count >= min_count) << member;
             }
         }
-        Self { seed, period, members: reporters.iter().fold(0, |a, b| a | b), reporters }
+        let members = reporters.iter().chain(&slow_reporters).fold(0, |a, b| a | b);
+        Self { seed, period, reporters, slow_reporters, members }
     }
 }
 
@@ -112,8 +137,10 @@ impl<'a> Voting<'a> {
     fn new(source: &'a Source, (lifetime_epochs, policy): (usize, Policy)) -> Self {
         let list_earlier =
             |epoch: usize| &source.reporters[epoch.saturating_sub(lifetime_epochs)..epoch];
-        let lasting = (0..source.reporters.len())
-            .map(|epoch| list_earlier(epoch).iter().fold(0, |a, b| a | b));
+        let lasting = (0..source.reporters.len()).map(|epoch| match policy {
+            Policy::SlowScans => *source.slow_reporters.get(epoch / lifetime_epochs).unwrap_or(&0),
+            _ => list_earlier(epoch).iter().fold(0, |a, b| a | b),
+        });
         Self { source, policy, lifetime_epochs, lasting: lasting.collect() }
     }
 
@@ -125,6 +152,9 @@ impl<'a> Voting<'a> {
             }
             Policy::Scheduled => {
                 (epoch + self.source.seed as usize).is_multiple_of(self.lifetime_epochs / 2)
+            }
+            Policy::SlowScans => {
+                (epoch + self.source.seed as usize).is_multiple_of(self.lifetime_epochs)
             }
             _ => true,
         };
@@ -144,7 +174,7 @@ impl<'a> Voting<'a> {
                 (!(absent_members * u64::from(is_absent[epoch])), self.source.reporters[epoch]);
             let repeated = match self.policy {
                 _ if !is_repeating[epoch] => 0,
-                Policy::All | Policy::Scheduled => u64::MAX,
+                Policy::All | Policy::Scheduled | Policy::SlowScans => u64::MAX,
                 Policy::Half | Policy::Suspended => rng.random(),
                 Policy::Quarter => rng.random::<u64>() & rng.random::<u64>(),
                 Policy::UntilReleased => unreleased,
@@ -161,7 +191,7 @@ impl<'a> Voting<'a> {
         let period = self.source.period;
         let starts = (0..count).map(|index| FIRST_ABSENT_EPOCH + ABSENCE_INTERVAL_EPOCHS * index);
         let absences = Vec::from_iter(starts.clone().flat_map(|start| start..start + length));
-        let end = if period > 1 {
+        let end = if period > 1 || !self.source.slow_reporters.is_empty() {
             self.source.reporters.len()
         } else {
             absences[absences.len() - 1] + REFERENCE_EPOCHS
@@ -250,6 +280,7 @@ fn main() {
     let rule = (
         settings.scan_window_seconds.div_ceil(EPOCH_SECONDS) as usize,
         settings.scan_min_probes.into(),
+        settings.slow_scan_window_seconds.div_ceil(EPOCH_SECONDS) as usize,
     );
     // The length in epochs and the count of the absences in each column.
     let absences = [(1, 1), (6, 1), (60, 1), (360, 1), (1, absence_count)];
@@ -284,9 +315,13 @@ fn main() {
     let rows = [6, 60]
         .into_iter()
         .flat_map(|lifetime_epochs| policies.map(|policy| (lifetime_epochs, policy)));
-    for row @ (lifetime_epochs, policy) in
-        [(0, All), (1, All), (1, Half), (5, All)].into_iter().chain(rows)
-    {
+    let rows = match rule.2 {
+        0 => Vec::from_iter(
+            [(0, All), (1, All), (1, Half), (5, All), (8, All)].into_iter().chain(rows),
+        ),
+        slow_epochs => vec![(0, All), (slow_epochs, SlowScans)],
+    };
+    for row @ (lifetime_epochs, policy) in rows {
         let run_source = |source| {
             let voting = Voting::new(source, row);
             let is_visible = source.period > 1 && source.members.count_ones() >= 3;
