@@ -28,4 +28,3 @@ pub use pacing::{Clock, EpochExport, Feed, Generator, LogicalClock, SystemClock}
 pub use record::FlowRecord;
 pub use scenario::Scenario;
 pub use traffic::{ParameterError, Traffic, TrafficParameters};
-pub use truth::MIN_CONTRIBUTORS;

@@ -8,6 +8,7 @@ use crate::scenario::{Cohort, Reach};
 use crate::site::{Behavior, MAX_HOST_COUNT, Observation, Site, Target, Vector};
 use crate::{FlowRecord, Format, MAX_MEMBER_COUNT, Scenario, sources};
 
+const DEFAULT_MIN_REPORTERS: usize = 3;
 /// The default scan threshold, in probe records.
 pub(crate) const SCAN_MIN_PROBES: u32 = 5;
 pub(crate) const SCAN_MIN_SERVICE_ADDRESSES: u32 = 3;
@@ -78,6 +79,8 @@ pub struct Traffic {
     pub(crate) members: Vec<Member>,
     pub(crate) populations: Vec<Population>,
     pub(crate) address_key: Key,
+    /// The consortium's threshold, which only the ground truth depends on.
+    pub(crate) min_reporters: usize,
     /// The sites of IPv4 and of IPv6. The members' private attack sources have the next indices.
     site_counts: [u32; 2],
     attack_key: Key,
@@ -114,9 +117,17 @@ impl Traffic {
             members,
             populations,
             address_key: key.derive_key(0),
+            min_reporters: DEFAULT_MIN_REPORTERS,
             site_counts: next_indices,
             attack_key: key.derive_key(1),
         })
+    }
+
+    /// Makes the ground truth release what `min_reporters` members report, instead of 3.
+    #[must_use]
+    pub fn with_min_reporters(self, min_reporters: usize) -> Self {
+        assert!(min_reporters > 0, "min_reporters is 0, which would release every prefix");
+        Self { min_reporters, ..self }
     }
 
     pub fn get_parameters(&self) -> &TrafficParameters {

@@ -16,9 +16,8 @@ use crate::traffic::{
 };
 use crate::{Activity, Findings, Flood, Source, Traffic};
 
-/// An epoch with fewer contributors is withheld.
-pub const MIN_CONTRIBUTORS: usize = 5;
-const MIN_REPORTERS: usize = 3;
+/// An epoch with fewer contributors is withheld, and so is one with fewer than `min_reporters`.
+const MIN_CONTRIBUTORS: usize = 5;
 const MAX_SPREAD_LEVEL: u64 = 16;
 const MAX_PACKET_LEVEL: u64 = 100_000_000;
 const _: () = assert!(SCAN_MIN_TARGETS >= SCAN_MIN_PROBES, "enough targets imply enough probes");
@@ -38,10 +37,15 @@ struct SiteEpoch<'a> {
 }
 
 impl Traffic {
+    /// Returns the number of contributors from which an epoch is published.
+    pub fn get_min_contributors(&self) -> usize {
+        MIN_CONTRIBUTORS.max(self.min_reporters)
+    }
+
     /// Returns what `epoch` releases if exactly the members at the indices `contributors`
     /// contribute, and each has received all of its traffic since `first_epoch`.
     pub fn compute_findings(&self, epoch: u64, contributors: &[usize]) -> Findings {
-        if contributors.len() < MIN_CONTRIBUTORS || epoch < self.parameters.first_epoch {
+        if contributors.len() < self.get_min_contributors() || epoch < self.parameters.first_epoch {
             return Findings::default();
         }
         let members: Vec<&Member> =
@@ -74,9 +78,9 @@ impl Traffic {
         for port in port_sets.into_iter().flatten() {
             *vote_counts.entry(port).or_default() += 1;
         }
-        vote_counts.retain(|_, vote_count| *vote_count >= MIN_REPORTERS);
+        vote_counts.retain(|_, vote_count| *vote_count >= self.min_reporters);
         let is_released = |&vector: &Vector| {
-            has_quorum(members, |member| {
+            has_quorum(members, self.min_reporters, |member| {
                 (self.list_flood_window(epoch).filter_map(|it| self.find_flood_epoch(member, it)))
                     .any(|flood_epoch| self.is_under_attack(member, vector, flood_epoch))
             })
@@ -143,7 +147,7 @@ impl SiteEpoch<'_> {
     fn release_site(&self, members: &[&Member]) -> Option<(Source, Vec<IpNet>)> {
         let reports: Vec<Report> =
             members.iter().filter_map(|member| self.find_report(member)).collect();
-        if reports.len() < MIN_REPORTERS {
+        if reports.len() < self.traffic.min_reporters {
             return None;
         }
         let site = self.traffic.get_site(self.population, self.rank);
@@ -153,7 +157,9 @@ impl SiteEpoch<'_> {
         let get_ancestor = |&length: &u8| IpNet::new_assert(site.prefix.addr(), length).trunc();
         intermediate_prefixes.extend(ancestor_lengths.iter().map(get_ancestor));
         let hosts = self.release_children(&site, &reports, host_length);
-        Some((create_source(&site, &reports, hosts, members.len()), intermediate_prefixes))
+        let source =
+            create_source(&site, &reports, hosts, members.len(), self.traffic.min_reporters);
+        Some((source, intermediate_prefixes))
     }
 
     #[inline]
@@ -197,7 +203,9 @@ impl SiteEpoch<'_> {
             std::array::from_fn(|index| IpNet::new_assert(site.get_host(index), length).trunc());
         let is_released = |child: &IpNet| {
             let host_mask = prefixes.map(|prefix| prefix == *child);
-            has_quorum(reports, |report| self.is_reported(report, host_mask))
+            has_quorum(reports, self.traffic.min_reporters, |report| {
+                self.is_reported(report, host_mask)
+            })
         };
         BTreeSet::from(prefixes).into_iter().filter(is_released).collect()
     }
@@ -252,29 +260,31 @@ impl SiteEpoch<'_> {
     }
 }
 
-fn has_quorum<T>(voters: &[T], is_vote: impl Fn(&T) -> bool) -> bool {
-    voters.iter().filter(|voter| is_vote(voter)).nth(MIN_REPORTERS - 1).is_some()
+fn has_quorum<T>(voters: &[T], min_reporters: usize, is_vote: impl Fn(&T) -> bool) -> bool {
+    voters.iter().filter(|voter| is_vote(voter)).nth(min_reporters - 1).is_some()
 }
 
 /// Returns the highest power of `base`, up to `maximum`, that enough `reports` reach, or 0.
 fn get_level(
     reports: &[Report],
+    min_reporters: usize,
     base: u64,
     maximum: u64,
     get_value: impl Fn(&Report) -> u64,
 ) -> u64 {
     std::iter::successors(Some(1), |level| Some(level * base))
         .take_while(|&level| {
-            level <= maximum && has_quorum(reports, |report| get_value(report) >= level)
+            level <= maximum
+                && has_quorum(reports, min_reporters, |report| get_value(report) >= level)
         })
         .last()
         .unwrap_or(0)
 }
 
-fn get_band(reporter_count: usize, contributor_count: usize) -> usize {
+fn get_band(reporter_count: usize, contributor_count: usize, min_reporters: usize) -> usize {
     let upper_bands = std::iter::successors(Some(5), |band| Some(band * 2));
     let limit = reporter_count.min(contributor_count / 2);
-    upper_bands.take_while(|&band| band <= limit).last().unwrap_or(MIN_REPORTERS)
+    upper_bands.take_while(|&band| band <= limit).fold(min_reporters, usize::max)
 }
 
 fn create_source(
@@ -282,10 +292,12 @@ fn create_source(
     reports: &[Report],
     hosts: Vec<IpNet>,
     contributor_count: usize,
+    min_reporters: usize,
 ) -> Source {
     let count_packets = |report: &Report| u64::from(report.observation.get_packet_count());
-    let get_spread_level =
-        |get_value: &dyn Fn(&Report) -> u64| get_level(reports, 2, MAX_SPREAD_LEVEL, get_value);
+    let get_spread_level = |get_value: &dyn Fn(&Report) -> u64| {
+        get_level(reports, min_reporters, 2, MAX_SPREAD_LEVEL, get_value)
+    };
     let role = match site.behavior {
         Behavior::Flooder(vector) if vector.is_direct() => "flooder",
         Behavior::Flooder(_) => "reflector",
@@ -294,9 +306,9 @@ fn create_source(
     let mut source = Source {
         host_roles: vec![[role.into()].into(); hosts.len()],
         prefix: site.prefix,
-        min_members: get_band(reports.len(), contributor_count),
+        min_members: get_band(reports.len(), contributor_count, min_reporters),
         hosts,
-        min_packets: get_level(reports, 10, MAX_PACKET_LEVEL, |report| {
+        min_packets: get_level(reports, min_reporters, 10, MAX_PACKET_LEVEL, |report| {
             count_packets(report) * u64::from(report.member.sampling_interval)
         }),
         ..Source::default()
@@ -312,7 +324,7 @@ fn create_source(
     let target = site.get_target();
     source.kinds.insert("scan".into());
     source.services.insert(get_service(target).into());
-    if has_quorum(reports, |report| report.observation.has_second_target) {
+    if has_quorum(reports, min_reporters, |report| report.observation.has_second_target) {
         source.services.insert(get_service(SECOND_TARGET).into());
     }
     (source.min_destinations, source.min_ports) = if target == Target::PortRange {

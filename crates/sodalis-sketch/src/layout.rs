@@ -1,7 +1,10 @@
 //! The byte layout of every shard in one epoch.
 //!
-//! A shard is its root cells, then its presence table, row tables and role table. The activity
-//! shard is its port cells, then the summary words.
+//! A shard is its root, then its presence table, row tables and role table. The activity shard is
+//! its port cells, then the summary words.
+//!
+//! A root is either a bitmap with a bit for each cell, or *compact*: a mask with a bit for each word
+//! of 64 cells, and a retrieval table of the words that have a vote.
 
 use std::fmt;
 use std::ops::Range;
@@ -19,8 +22,10 @@ const CELLS_PER_VOTE: usize = 13;
 const IPV6_SOURCES_PER_ROW: usize = 8;
 /// A member's host votes, as a multiple of its rows in one table.
 const HOSTS_PER_ROW: usize = 8;
-/// At most one in this many rows goes to new sources ahead of their turn.
+/// In an even epoch, new sources and their children take at most one in this many rows of a level.
 const ROWS_PER_PRIORITY_ROW: usize = 4;
+/// In an odd epoch, there is at most one new source for this many rows.
+const ROWS_PER_PRIORITY_SOURCE: usize = 2;
 /// Spare rows come in whole blocks, so a small table has none.
 const SPARE_ROWS_PER_BLOCK: usize = 32;
 
@@ -84,7 +89,7 @@ impl Layout {
                 sources.map(|&it| (get_shard_index(it.index), family.hash_prefix(it), it.index)),
             );
             ranks.sort_unstable();
-            let max_count = family.row_capacity / ROWS_PER_PRIORITY_ROW;
+            let max_count = family.count_max_priority_sources();
             let shards = ranks.chunk_by(|first, second| first.0 == second.0);
             family.priority_sources =
                 shards.flat_map(|ranks| ranks.iter().take(max_count)).map(|it| it.2).collect();
@@ -116,12 +121,17 @@ impl Layout {
         }
     }
 
+    /// Returns the check of the bitmap with which `shard` starts: its root, or a compact root's mask.
     pub fn get_density_check(&self, shard: usize) -> DensityCheck {
-        let vote_capacity = match self.get_shard_layout(shard) {
-            ShardLayout::Prefixes(family, _) => family.root_vote_capacity,
-            ShardLayout::Activity(activity) => activity.get_vote_capacity(),
+        let (bit_count, capacity) = match self.get_shard_layout(shard) {
+            ShardLayout::Prefixes(family, _) if family.has_compact_root() => (
+                count_mask_bits(family.cell_count),
+                family.root_vote_capacity + family.spare_root_vote_count,
+            ),
+            ShardLayout::Prefixes(family, _) => (family.cell_count, family.root_vote_capacity),
+            ShardLayout::Activity(it) => (it.get_cell_count(), it.get_vote_capacity()),
         };
-        DensityCheck::new(self.get_cell_count(shard), vote_capacity, self.get_shard_size(shard))
+        DensityCheck::new(bit_count, capacity, self.get_shard_size(shard))
     }
 
     /// Returns the size of `shard` in bytes, without its density witness.
@@ -169,6 +179,13 @@ pub enum RowField {
     Roles,
     /// One byte, for a prefix that is not a source: 0 if its row is stored.
     FingerprintError,
+    /// A word of 64 cells of a compact root.
+    RootWord,
+}
+
+/// Returns the length of the mask of a compact root with `cell_count` cells, in whole words.
+fn count_mask_bits(cell_count: usize) -> usize {
+    (cell_count / 64).next_multiple_of(64)
 }
 
 /// One field of all slots of a retrieval table.
@@ -209,6 +226,8 @@ pub struct FamilyLayout {
     pub max_expanded_prefixes: usize,
     /// The number of address bits between two levels.
     pub child_bits: usize,
+    /// The table of a compact root, which follows its mask.
+    pub(crate) root_words: Option<Plane>,
     pub(crate) presence: Plane,
     pub(crate) roles: Plane,
     pub(crate) tables: Vec<Vec<(RowField, Plane)>>,
@@ -229,14 +248,13 @@ impl FamilyLayout {
         let shard_count = parameters.get_shard_count(family);
         let cell_count = parameters.count_root_cells(family) / shard_count;
         let row_capacity = parameters.get_row_capacity(family) / shard_count;
-        let max_vote_count = cell_count / CELLS_PER_VOTE;
+        let compact_capacity = parameters.compact_root_votes.filter(|_| family == Family::Ipv4);
+        let max_vote_count =
+            compact_capacity.map_or(cell_count / CELLS_PER_VOTE, |count| count / shard_count);
         let (root_vote_capacity, source_vote_capacity) = match family {
             Family::Ipv4 => (max_vote_count, max_vote_count),
             Family::Ipv6 => (max_vote_count.min(row_capacity), row_capacity * IPV6_SOURCES_PER_ROW),
         };
-        // Presence slots are one bit each, so spare slots are cheap and shorten every insertion.
-        let presence =
-            Plane::new(cell_count / 8, source_vote_capacity, source_vote_capacity / 4, 1);
         let children = (RowField::Children, 1 << child_bits);
         let (attributes, fingerprint) =
             ((RowField::Attributes, 64), (RowField::FingerprintError, 8));
@@ -254,6 +272,19 @@ impl FamilyLayout {
             (Family::Ipv6, _) => row_capacity / 16,
         } / SPARE_ROWS_PER_BLOCK
             * SPARE_ROWS_PER_BLOCK;
+        let spare_root_vote_count = match compact_capacity {
+            Some(_) => spare_row_count.min(root_vote_capacity / 2),
+            None => DensityCheck::count_spare_votes(cell_count, root_vote_capacity),
+        };
+        let root_words = compact_capacity.map(|_| {
+            let word_count = root_vote_capacity + spare_root_vote_count;
+            Plane::new(count_mask_bits(cell_count) / 8, word_count, word_count / 16, 64)
+        });
+        let root_size = root_words.map_or(cell_count / 8, |plane| plane.get_range().end);
+        let max_source_count =
+            source_vote_capacity + root_words.map_or(0, |_| spare_root_vote_count);
+        // Presence slots are one bit each, so spare slots are cheap and shorten every insertion.
+        let presence = Plane::new(root_size, max_source_count, max_source_count / 4, 1);
         let levels_per_table = (family.get_levels().len() - 1) / table_fields.len();
         let max_row_count = row_capacity + levels_per_table * spare_row_count;
         // A member never uses all spare rows, and those of an IPv4 table are more than it needs free.
@@ -278,11 +309,12 @@ impl FamilyLayout {
             row_capacity,
             spare_row_count,
             root_vote_capacity,
-            spare_root_vote_count: DensityCheck::count_spare_votes(cell_count, root_vote_capacity),
+            spare_root_vote_count,
             source_vote_capacity,
             max_expanded_prefixes: parameters.max_expanded_prefixes / shard_count,
             child_bits,
             host_capacity,
+            root_words,
             presence,
             roles,
             tables,
@@ -296,6 +328,27 @@ impl FamilyLayout {
                 .map(|level| create_hasher(format!("level {level}")))
                 .collect(),
         }
+    }
+
+    /// New sources may have any number of children. A limit on the children that a member has seen
+    /// would disclose them to a prober, so every second epoch instead assumes the maximum. That
+    /// leaves most rows of those epochs to the other sources, whatever the new ones are.
+    fn count_max_priority_sources(&self) -> usize {
+        if !self.epoch.is_multiple_of(2) {
+            return self.row_capacity / ROWS_PER_PRIORITY_SOURCE;
+        }
+        let levels_per_table = (self.family.get_levels().len() - 1) / self.tables.len();
+        (self.row_capacity / levels_per_table / ROWS_PER_PRIORITY_ROW) >> self.child_bits
+    }
+
+    /// Returns whether the root is a mask and a table of words, and not a bit for each cell.
+    pub fn has_compact_root(&self) -> bool {
+        self.root_words.is_some()
+    }
+
+    /// Returns the number of words of 64 cells in the root.
+    pub fn count_root_words(&self) -> usize {
+        self.cell_count / 64
     }
 
     pub fn get_root_level(&self) -> Level {

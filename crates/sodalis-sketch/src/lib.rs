@@ -43,7 +43,7 @@ pub use folding::{GroupShares, ShardInput};
 pub use layout::{ActivityLayout, FamilyLayout, Layout, RowField, ShardLayout};
 pub use lookup::Lookup;
 pub use parallel::Parallelism;
-pub use parameters::{LayoutError, LayoutParameters, MAX_SKETCH_SIZE};
+pub use parameters::{LayoutError, LayoutParameters, LayoutPreset, MAX_SKETCH_SIZE};
 pub use prefix::{Family, Level, Prefix};
 pub use reader::ShardReader;
 pub use report::{Report, Vote};

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
+use std::str::FromStr;
 
 use ipnet::{Ipv4Net, Ipv6Net};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -20,6 +21,8 @@ const MAX_ROW_CAPACITY: usize = 1 << 20;
 const MAX_EXPANDED_PREFIXES: usize = 1 << 22;
 /// With `MAX_SHARD_COUNT` shards, a /8 leaves 256 root cells to each.
 const MIN_SHARD_CELL_COUNT: usize = 256;
+/// The votes of a compact root then fill at most a quarter of its words, which limits a sweep.
+const MIN_CELLS_PER_COMPACT_VOTE: usize = 256;
 const MIN_DEFAULT_IPV4_SHARD_COUNT: usize = 16;
 /// With fewer rows, chance would fill one shard long before the others.
 const MIN_DEFAULT_SHARD_ROW_COUNT: usize = 1024;
@@ -44,6 +47,13 @@ pub struct LayoutParameters {
     pub max_expanded_prefixes: usize,
     /// The highest port that has a cell in the activity block.
     pub max_probed_port: u16,
+    /// If set, the IPv4 roots are compact, and hold this many votes of a member across the shards.
+    ///
+    /// That shrinks the roots of an upload from 1.8 MB to 0.4 MB at 32,768 votes. It is off by
+    /// default, because a bitmap holds 1.1 million votes, and its gates are fewer. Set it where the
+    /// nodes' links limit a large consortium; see `journal/compact-root.md`.
+    #[serde(deserialize_with = "deserialize_optional_setting")]
+    pub compact_root_votes: Option<usize>,
 }
 
 /// Reads `"default"` as `None`, because a proposal cannot remove a key that an earlier version set.
@@ -84,6 +94,29 @@ impl Default for LayoutParameters {
             ipv6_row_capacity: 8_192,
             max_expanded_prefixes: 1 << 18,
             max_probed_port: u16::MAX,
+            compact_root_votes: None,
+        }
+    }
+}
+
+/// A named set of shard counts and capacities.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LayoutPreset {
+    /// Holds an outbreak of a million /24s, in an upload of less than 8.5 MB.
+    Default,
+    /// Holds 32,768 /24s, in an upload of less than 3 MB. Its shards of prefixes have similar sizes,
+    /// so they load the nodes evenly.
+    Large,
+}
+
+impl FromStr for LayoutPreset {
+    type Err = LayoutError;
+
+    fn from_str(text: &str) -> Result<Self, LayoutError> {
+        match text.to_ascii_lowercase().as_str() {
+            "default" => Ok(Self::Default),
+            "large" => Ok(Self::Large),
+            _ => Err(LayoutError::new("the layout", format!("{text:?}"), "default or large")),
         }
     }
 }
@@ -116,6 +149,31 @@ impl LayoutParameters {
             ipv6_row_capacity: 32,
             max_expanded_prefixes: 256,
             max_probed_port: 1023,
+            compact_root_votes: None,
+        }
+    }
+
+    /// Replaces the shard counts and the capacities with those of `preset`, and keeps the scope.
+    #[must_use]
+    pub fn apply_preset(&self, preset: LayoutPreset) -> Self {
+        let Self { ipv4_scope, ipv6_scope, max_expanded_prefixes, max_probed_port, .. } = *self;
+        let default = Self {
+            ipv4_scope,
+            ipv6_scope,
+            max_expanded_prefixes,
+            max_probed_port,
+            ..Self::default()
+        };
+        match preset {
+            LayoutPreset::Default => default,
+            LayoutPreset::Large => Self {
+                ipv4_shard_count: Some(16),
+                ipv6_shard_count: 4,
+                ipv4_row_capacity: 32_768,
+                ipv6_row_capacity: 3_072,
+                compact_root_votes: Some(32_768),
+                ..default
+            },
         }
     }
 
@@ -128,7 +186,8 @@ impl LayoutParameters {
             129..=512 => 32,
             _ => 64,
         };
-        let row_count = self.ipv4_row_capacity.min(self.max_expanded_prefixes);
+        let row_count = (self.ipv4_row_capacity.min(self.max_expanded_prefixes))
+            .min(self.compact_root_votes.unwrap_or(usize::MAX));
         let shard_count = preferred_count
             .min(row_count / MIN_DEFAULT_SHARD_ROW_COUNT)
             .min(self.get_max_shard_count(Family::Ipv4))
@@ -171,6 +230,14 @@ impl LayoutParameters {
                     return Err(LayoutError::new(field, value, expected));
                 }
             }
+        }
+        let shard_count = self.get_shard_count(Family::Ipv4);
+        let max_vote_count = self.count_root_cells(Family::Ipv4) / MIN_CELLS_PER_COMPACT_VOTE;
+        if let Some(vote_count) = self.compact_root_votes
+            && !(shard_count..=max_vote_count).contains(&vote_count)
+        {
+            let expected = format!("from ipv4_shard_count={shard_count} to {max_vote_count}");
+            return Err(LayoutError::new("compact_root_votes", vote_count, expected));
         }
         if self.max_probed_port % 256 != 255 {
             let expected = "one less than a multiple of 256";

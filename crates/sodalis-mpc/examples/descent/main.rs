@@ -1,8 +1,8 @@
 //! Measures one epoch from reports to encoded findings, on one core.
 //!
-//! Usage: `cargo run --release -p sodalis-mpc --example descent -- SCENARIO MEMBERS SEED [LAYOUT]`,
+//! Usage: `cargo run --release -p sodalis-mpc --example descent -- SCENARIO MEMBERS SEED [LAYOUT [MIN_REPORTERS]]`,
 //! where `SCENARIO` is `empty`, `typical` or `outbreak`, `MEMBERS` is a list such as
-//! `40,120,400,1000`, and `LAYOUT` is `LayoutParameters` in JSON.
+//! `40,120,400,1000`, and `LAYOUT` is `large`, or `LayoutParameters` in JSON.
 
 mod metering;
 mod traffic;
@@ -27,11 +27,14 @@ fn measure_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [scenario, member_counts, seed, layout_json @ ..] = arguments.as_slice() else {
-        return Err("expected the arguments SCENARIO MEMBERS SEED [LAYOUT]".into());
+    let [scenario, member_counts, seed, options @ ..] = arguments.as_slice() else {
+        return Err("expected the arguments SCENARIO MEMBERS SEED [LAYOUT [MIN_REPORTERS]]".into());
     };
-    let layout_parameters: LayoutParameters =
-        serde_json::from_str(layout_json.first().map_or("{}", String::as_str))?;
+    let layout_parameters = match options.first().map_or("{}", String::as_str) {
+        json if json.starts_with('{') => serde_json::from_str(json)?,
+        preset => LayoutParameters::default().apply_preset(preset.parse()?),
+    };
+    let min_reporters = options.get(1).map_or(Ok(3), |text| text.parse())?;
     layout_parameters.validate_fields()?;
     for member_count in member_counts.split(',') {
         let typical = Traffic::create_typical(member_count.parse()?);
@@ -41,7 +44,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             "outbreak" => Traffic { outbreak_source_count: 1_000_000, ..typical },
             _ => return Err(format!("unknown scenario {scenario:?}").into()),
         };
-        measure_epoch(&traffic, &layout_parameters, seed.parse()?)?;
+        measure_epoch(&traffic, &layout_parameters, min_reporters, seed.parse()?)?;
     }
     Ok(())
 }
@@ -71,6 +74,7 @@ fn print_costs(name: &str, costs: &[ShardCost]) {
 fn measure_epoch(
     traffic: &Traffic,
     layout_parameters: &LayoutParameters,
+    min_reporters: usize,
     seed: u64,
 ) -> Result<(), Box<dyn Error>> {
     let member_count = traffic.member_count;
@@ -78,7 +82,7 @@ fn measure_epoch(
     println!("{member_count} members, {node_count} nodes a group");
     let layout = Layout::new(&layout_parameters.adapt_to_members(member_count), &[7; 32], seed);
     let parameters = EvaluationParameters {
-        min_reporters: 3,
+        min_reporters,
         member_count,
         context: [9; 32],
         has_idle_time: true,
@@ -91,7 +95,7 @@ fn measure_epoch(
         timings.push((build_time, report.count_votes(Level::V4Slash24)));
         sketches.push(sketch);
     }
-    let expected = merge_plaintext(&layout, &sketches, 3);
+    let expected = merge_plaintext(&layout, &sketches, min_reporters);
     let split = |(member, sketch)| split_sketch(&sketch, Sharing::new(3, member % 3), &[0; 32]);
     let (shares, split_time) =
         measure_time(|| Vec::from_iter(sketches.into_iter().enumerate().map(split)));

@@ -50,21 +50,45 @@ impl<B: Backend> Descent<'_, B> {
             Node { index: (parent.index << child_bits) + cell as u64 % (1 << child_bits), ..parent }
         };
         let level = parents.level.get_child().expect("hosts are never expanded");
-        let mut children =
-            Frontier::new(level, cells.iter().map(create_child).collect(), Vec::new());
+        let votes = self.select_votes(&parents, &rows, 1 << child_bits, votes, &cells).await?;
+        Ok(Frontier::new(level, cells.iter().map(create_child).collect(), votes))
+    }
+
+    /// Returns the released bits of `rows`, and each member's votes for them. `rows` has
+    /// `row_bit_count` bits for each of `parents`.
+    pub(super) async fn open_masked_cells(
+        &mut self,
+        parents: &Frontier,
+        rows: &[SecretBits],
+        row_bit_count: usize,
+    ) -> Result<(Vec<usize>, Vec<SecretBits>), MpcError> {
+        let counted = self.count_children(parents, rows, row_bit_count, None).await?;
+        let cells = counted.releases.open_cells(self.backend).await?;
+        let votes = self.select_votes(parents, rows, row_bit_count, counted.votes, &cells).await?;
+        Ok((cells, votes))
+    }
+
+    /// Returns each member's votes for `cells`. Without [`CountedChildren::votes`], it computes them
+    /// through [`evaluate_unverified`].
+    async fn select_votes(
+        &mut self,
+        parents: &Frontier,
+        rows: &[SecretBits],
+        row_bit_count: usize,
+        counted_votes: Option<Vec<SecretBits>>,
+        cells: &[usize],
+    ) -> Result<Vec<SecretBits>, MpcError> {
         if cells.is_empty() {
-            return Ok(children);
+            return Ok(Vec::new());
         }
-        if let Some(votes) = votes {
-            children.votes = select_bits(&votes, &cells);
-        } else {
-            let positions: Vec<usize> = cells.iter().map(|cell| cell >> child_bits).collect();
-            let (masks, rows) = (parents.select_nodes(&positions), select_bits(&rows, &cells));
-            let mut builder = PlanBuilder::new(cells.len(), Goal::FewestBits);
-            let votes = masks.add_masked_votes(&mut builder, &rows, 1);
-            children.votes = evaluate_unverified(self.backend, builder.build_plan(&votes)).await?;
+        if let Some(votes) = counted_votes {
+            return Ok(select_bits(&votes, cells));
         }
-        Ok(children)
+        let positions: Vec<usize> = cells.iter().map(|cell| cell / row_bit_count).collect();
+        let (masks, rows) = (parents.select_nodes(&positions), select_bits(rows, cells));
+        let mut builder = PlanBuilder::new(cells.len(), Goal::FewestBits);
+        let votes = masks.add_masked_votes(&mut builder, &rows, 1);
+        evaluate_unverified(self.backend, builder.build_plan(&votes)).await
     }
 
     /// Returns the roles of each of `hosts` that have `min_reporters` votes.

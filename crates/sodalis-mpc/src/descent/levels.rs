@@ -12,7 +12,7 @@ use super::sources::{
     ALL_BITS, AttributeVotes, BandVotes, OpenedSource, PACKET_BITS, SourceQuery, open_answers,
 };
 use super::{Descent, Member};
-use crate::{Backend, Kernel, MpcError, SecretBits};
+use crate::{Backend, MpcError, SecretBits};
 
 struct OpenedHost {
     prefix: Prefix,
@@ -235,17 +235,10 @@ impl<B: Backend> Descent<'_, B> {
     }
 
     fn run_lookup(&mut self, frontier: &Frontier, lookup: &Lookup) -> Vec<SecretBits> {
-        self.read_members(frontier.nodes.len(), lookup.count_bits(), || {
+        let bit_count = lookup.count_bits();
+        self.read_members(frontier.nodes.len(), bit_count, || {
             let mut lookup = lookup.copy_for_thread();
-            move |member: &Member| {
-                let mut vector = SecretBits::new_zeroed(B::COMPONENT_COUNT, lookup.count_bits());
-                let outputs = &mut vector.list_components_mut();
-                Kernel::detect_fastest().run_with_features(
-                    #[inline(always)]
-                    || lookup.read_member(&member.table_seed, &member.readers, outputs),
-                );
-                vector
-            }
+            move |member: &Member| member.read_values(&mut lookup, bit_count)
         })
     }
 }

@@ -51,6 +51,14 @@ pub(super) fn is_root_linear(
         && count_word_gates(min_reporters).is_some_and(is_cheaper)
 }
 
+/// Returns whether the linear merge of a compact root takes fewer bits than a Boolean circuit, which
+/// has two gates for each member. A cell takes its power sums, and the gates that no block shares.
+pub(super) fn is_compact_root_linear(member_count: usize, min_reporters: usize) -> bool {
+    let is_cheaper =
+        |gate_count: usize| 64 * (min_reporters + (gate_count - 2).max(1)) < 2 * member_count;
+    count_word_gates(min_reporters).is_some_and(is_cheaper)
+}
+
 /// Returns whether an opened check takes fewer bits than a Boolean circuit on single votes.
 pub(super) fn are_cells_linear(member_count: usize, min_reporters: usize) -> bool {
     count_word_gates(min_reporters).is_some_and(|gate_count| 64 * (gate_count + 1) < member_count)

@@ -7,6 +7,7 @@
 mod activity;
 mod arrivals;
 mod children;
+mod compact_root;
 mod frontier;
 mod levels;
 mod linear_root;
@@ -21,9 +22,11 @@ mod thermometer;
 mod validity;
 
 use futures::FutureExt;
-use sodalis_sketch::{Findings, Layout, Parallelism, ShardLayout, ShardReader, Sketch, TableSeed};
+use sodalis_sketch::{
+    Findings, Layout, Lookup, Parallelism, ShardLayout, ShardReader, Sketch, TableSeed,
+};
 
-use crate::{Backend, MpcError, Plaintext, SecretBits};
+use crate::{Backend, Kernel, MpcError, Plaintext, SecretBits};
 pub use arrivals::InputEvent;
 use arrivals::InputId;
 use root::RootCircuit;
@@ -77,6 +80,19 @@ struct Member<'a> {
     sample_seed: [u8; 32],
     /// One for each component.
     readers: Vec<ShardReader<'a>>,
+}
+
+impl Member<'_> {
+    /// Returns the values of `lookup` in this member's table, padded with zeros to `bit_count`.
+    fn read_values(&self, lookup: &mut Lookup, bit_count: usize) -> SecretBits {
+        let mut values = SecretBits::new_zeroed(self.readers.len(), bit_count);
+        let outputs = &mut values.list_components_mut();
+        Kernel::detect_fastest().run_with_features(
+            #[inline(always)]
+            || lookup.read_member(&self.table_seed, &self.readers, outputs),
+        );
+        values
+    }
 }
 
 struct Descent<'a, B> {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use sodalis_sketch::{DensityCheck, Layout, SecretBuffer};
+use sodalis_sketch::{DensityCheck, Layout, SecretBuffer, ShardLayout};
 
 use super::arrivals::InputId;
+use super::compact_root::CompactRoots;
 use super::plan::evaluate_plans;
 use super::tally::Tally;
 use super::validity::DensityEquations;
@@ -25,8 +26,9 @@ pub(super) enum Stage {
 
 /// The secret results of the gates on the roots of the members so far.
 pub(super) struct RootCircuit {
-    /// `None` if the votes are merged linearly, which must wait for the manifest.
+    /// `None` if the root is compact or merged linearly. Its gates must then wait for the manifest.
     tally: Option<Tally>,
+    compact_roots: Option<CompactRoots>,
     density_check: DensityCheck,
     /// The hash of each member's density residual.
     residual_hashes: BTreeMap<InputId, SecretBits>,
@@ -35,8 +37,14 @@ pub(super) struct RootCircuit {
 
 impl RootCircuit {
     pub fn new(layout: &Layout, shard: usize, min_reporters: usize) -> Self {
+        let compact_roots = match layout.get_shard_layout(shard) {
+            ShardLayout::Prefixes(family, _) => CompactRoots::new(family),
+            ShardLayout::Activity(_) => None,
+        };
         Self {
-            tally: Some(Tally::new(layout.get_cell_count(shard), min_reporters)),
+            tally: (compact_roots.is_none())
+                .then(|| Tally::new(layout.get_cell_count(shard), min_reporters)),
+            compact_roots,
             density_check: layout.get_density_check(shard),
             residual_hashes: BTreeMap::new(),
             is_closed: false,
@@ -46,6 +54,11 @@ impl RootCircuit {
     /// Leaves the votes to the linear merge, if `is_linear`.
     pub fn with_linear_merge(self, is_linear: bool) -> Self {
         Self { tally: self.tally.filter(|_| !is_linear), ..self }
+    }
+
+    /// Returns whether the votes are counted as the members are added.
+    pub fn has_tally(&self) -> bool {
+        self.tally.is_some()
     }
 
     /// Returns whether a layer without new members has anything to compute.
@@ -89,6 +102,7 @@ impl RootCircuit {
         for (position, member) in members.iter().enumerate() {
             let hash = equations.hash_member(&outputs[0][0], position, member);
             self.residual_hashes.insert(member.id, hash);
+            self.compact_roots.iter_mut().for_each(|roots| roots.add_member(member));
         }
         Ok(())
     }
@@ -114,7 +128,13 @@ impl<B: Backend> Descent<'_, B> {
         let hashes: Vec<_> =
             self.members.iter().map(|member| &root.residual_hashes[&member.id]).collect();
         let releases = Vec::from_iter(root.tally.as_ref().map(Tally::get_released_cells));
-        let opened = match self.open_if_valid(&hashes, &releases).await? {
+        let opened = self.open_if_valid(&hashes, &releases).await?;
+        if let (Some(roots), ShardLayout::Prefixes(family, _)) =
+            (root.compact_roots, layout.get_shard_layout(self.shard))
+        {
+            return self.open_compact_root(family, roots).await;
+        }
+        let opened = match opened {
             _ if releases.is_empty() => {
                 return self.open_linear_root(layout.get_cell_count(self.shard)).await;
             }

@@ -11,9 +11,9 @@ use super::root::{RootCircuit, Stage};
 use super::{Descent, Member};
 use crate::{Channel, MpcError, PartyIndex, Session};
 
-/// The early steps of a linear root only check densities, which takes less CPU time than many
-/// steps' messages do.
-const LINEAR_ROOT_BATCH_COUNT: usize = 4;
+/// The early steps of a linear or compact root only check densities, which takes less CPU time than
+/// many steps' messages do.
+const DENSITY_BATCH_COUNT: usize = 4;
 
 /// The public inputs of an evaluation that are known before the epoch closes, other than the layout.
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +66,7 @@ pub async fn evaluate_shard(
         || RootCircuit::new(layout, shard, min_reporters).with_linear_merge(is_linear);
     let mut root = create_root();
     let arrivals = Arrivals::new(party, member_count);
-    let batch_count = if is_linear { LINEAR_ROOT_BATCH_COUNT } else { member_count };
+    let batch_count = if root.has_tally() { member_count } else { DENSITY_BATCH_COUNT };
     let events = batch_arrivals(events, member_count, batch_count);
     let Manifest { digest, inputs } =
         run_early_steps(&mut session, &mut root, layout, shard, arrivals, events).await?;

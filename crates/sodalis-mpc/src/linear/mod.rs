@@ -17,6 +17,7 @@ mod supply;
 #[cfg(test)]
 mod tests;
 mod three_votes;
+mod threshold_test;
 
 pub(crate) use field::{ROW_LENGTH, WordRow};
 pub(crate) use gates::{Continuation, Step, WordLayer};
@@ -25,7 +26,7 @@ pub(crate) use polynomial::{ThresholdPolynomial, count_word_gates};
 pub(crate) use power_sums::Locators;
 pub(crate) use shares::{RandomSource, SharedWords};
 pub(crate) use supply::{CellSupply, PreparedChunk, SumPads, VotePads};
-pub(crate) use three_votes::ThreeVoteTest;
+pub(crate) use threshold_test::ThresholdTest;
 
 use crate::kernel::{Kernel, dispatch};
 use crate::proof::Element;

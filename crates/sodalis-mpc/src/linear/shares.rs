@@ -159,10 +159,11 @@ pub(super) fn add_block_sums(
     let sums =
         &mut bytemuck::cast_slice_mut::<_, u64>(sums)[row_index * (ROW_LENGTH / block_length)..];
     // A root's blocks. With a constant length, the loop is unrolled into vector instructions.
-    if block_length == 32 {
-        return add_blocks(sums, row, 32);
+    match block_length {
+        32 => add_blocks(sums, row, 32),
+        64 => add_blocks(sums, row, 64),
+        _ => add_blocks(sums, row, block_length),
     }
-    add_blocks(sums, row, block_length);
 }
 
 #[inline(always)]

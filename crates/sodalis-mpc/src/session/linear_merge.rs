@@ -10,7 +10,7 @@ use super::opening::{OpeningKinds, PendingOpening};
 use crate::keys::{KEY_LENGTH, Key, MaskGenerator};
 use crate::linear::{
     CellSupply, Locators, MaskedRows, PreparedChunk, ROW_LENGTH, RandomSource, SharedWords, Step,
-    SumPads, ThreeVoteTest, ThresholdPolynomial, VotePads, WordRow,
+    SumPads, ThresholdPolynomial, ThresholdTest, VotePads, WordRow,
 };
 use crate::message::decode_values;
 use crate::{Channel, InputRange, MpcError, SecretBits};
@@ -62,27 +62,10 @@ impl<C: Channel> Session<C> {
     /// Returns a verified check for each block: a word that is zero if every cell is below the
     /// threshold, and otherwise uniform.
     pub(crate) async fn check_blocks(&mut self, job: CheckJob<'_>) -> Result<SecretBits, MpcError> {
-        let (kernel, CheckJob { member_count, threshold, block_length, .. }) = (self.kernel, job);
-        let coin = self.begin_checks().await?;
-        if threshold == ThreeVoteTest::THRESHOLD {
-            let locators = ThreeVoteTest::derive_locators(kernel, coin, member_count);
-            let test = ThreeVoteTest::new(kernel, coin, block_length);
-            self.check_sums(job, &locators, |sums, random| test.compute_checks(sums, random)).await
-        } else {
-            let locators = Locators::derive_from_coin(kernel, coin, member_count, threshold);
-            let test = ThresholdPolynomial::new(kernel, coin, threshold, block_length);
-            self.check_sums(job, &locators, |sums, random| test.compute_checks(sums, random)).await
-        }
-    }
-
-    /// `compute_checks` receives a chunk's sums of `locators`, and a secret word for each block.
-    async fn check_sums<'a>(
-        &mut self,
-        job: CheckJob<'_>,
-        locators: &Locators,
-        compute_checks: impl Fn(&SharedWords, SharedWords) -> Step<'a, SharedWords> + Sync,
-    ) -> Result<SecretBits, MpcError> {
-        let CheckJob { read_votes, cell_count, threshold, block_length, .. } = job;
+        let CheckJob { read_votes, member_count, cell_count, threshold, block_length } = job;
+        let (kernel, coin) = (self.kernel, self.begin_checks().await?);
+        let (test, locators) =
+            &ThresholdTest::new(kernel, coin, member_count, threshold, block_length);
         assert!(cell_count.is_multiple_of(block_length), "the last block is partial");
         let (random, chunks) =
             (self.create_random_source().await?, split_chunks(cell_count, CHUNK_WORD_COUNT));
@@ -97,11 +80,36 @@ impl<C: Channel> Session<C> {
                 adder.sum_powers(read_member, sums);
             });
             drop(adder);
-            compute_checks(&sums, random.generate_words(chunk, row_count / block_length))
+            test.compute_checks(&sums, random.generate_words(chunk, row_count / block_length))
         };
         let checks = self.evaluate_word_gates(chunks.len(), start_chunk).await?;
         self.is_aborted = false;
         Ok(concatenate_checks(&checks, cell_count / block_length))
+    }
+
+    /// Returns a verified check for each of `rows`, which is zero if all its cells are below
+    /// `threshold`. A row must have 64 cells, and `row_count` must be a multiple of [`ROW_LENGTH`].
+    pub(crate) async fn check_whole_rows(
+        &mut self,
+        rows: MaskedRows<'_>,
+        threshold: usize,
+    ) -> Result<SecretBits, MpcError> {
+        let MaskedRows { row_count, row_bit_count, .. } = rows;
+        assert!(row_bit_count == 64 && row_count.is_multiple_of(ROW_LENGTH), "a chunk is partial");
+        let (kernel, coin) = (self.kernel, self.begin_checks().await?);
+        let (test, locators) =
+            ThresholdTest::new(kernel, coin, rows.rows.len(), threshold, row_bit_count);
+        let (test, locators) = (&test, &Arc::new(locators));
+        let (random, chunks) =
+            (self.create_random_source().await?, split_chunks(64 * row_count, ROW_LENGTH));
+        let start_chunk = |chunk: usize| {
+            let multipliers = random.generate_words(chunk, 1);
+            let compute_checks = move |sums| test.compute_checks(&sums, multipliers);
+            rows.sum_powers(kernel, locators, chunks[chunk].clone(), compute_checks)
+        };
+        let checks = self.evaluate_word_gates(chunks.len(), start_chunk).await?;
+        self.is_aborted = false;
+        Ok(concatenate_checks(&checks, row_count))
     }
 
     /// Returns a verified check for each bit of `rows`, in two rounds if there are prepared cells.

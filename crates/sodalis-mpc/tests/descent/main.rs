@@ -1,6 +1,7 @@
 //! The descent, on shares and in plaintext, against an oracle that works on sets of prefixes.
 
 mod capacities;
+mod compact_root;
 mod exactness;
 mod faulty_members;
 mod methods;

@@ -8,12 +8,14 @@ use super::partition::{Partition, RowVotes, hash_roots};
 use super::rank::Rank;
 use super::row_selection::RowSelection;
 use super::solver::Solver;
-use super::tables::{Row, write_presence_table, write_role_table, write_row_table};
+use super::tables::{
+    Row, write_compact_root, write_presence_table, write_role_table, write_row_table,
+};
 use super::{FamilyContext, ShardCounts, set_bit};
 use crate::hash::Hasher;
 use crate::layout::FamilyLayout;
 use crate::vectorized::run_vectorized;
-use crate::{Level, Prefix, Shard, Vote};
+use crate::{Level, Prefix, SecretBuffer, Shard, Vote};
 
 /// Writes the shard at `shard_index` of the family.
 pub(super) fn write_shard(
@@ -50,6 +52,8 @@ struct ShardBuilder<'a> {
     index: usize,
     votes: &'a RowVotes,
     bytes: &'a mut [u8],
+    /// The cells of a compact root. Those of a bitmap are set in `bytes`.
+    root_cells: Option<SecretBuffer<u64>>,
     /// Maps a prefix's hash to its key in this shard's tables.
     key_hasher: Hasher,
     rows: Vec<Row>,
@@ -84,6 +88,8 @@ impl<'a> ShardBuilder<'a> {
             index,
             votes,
             bytes,
+            root_cells: (layout.has_compact_root())
+                .then(|| SecretBuffer::new_zeroed(layout.count_root_words())),
             key_hasher,
             rows,
             placements,
@@ -96,6 +102,13 @@ impl<'a> ShardBuilder<'a> {
 
     fn get_limit(&self, level: Level, resource: Resource) -> Limit<'a> {
         Limit { selection: self.selection, ..self.context.get_limit(self.index, level, resource) }
+    }
+
+    fn get_root_cells_mut(&mut self) -> &mut [u8] {
+        match &mut self.root_cells {
+            Some(words) => bytemuck::cast_slice_mut(words),
+            None => self.bytes,
+        }
     }
 
     /// Returns the votes of `level` whose parents are among the rows from `first_parent_row` on.
@@ -148,7 +161,8 @@ impl<'a> ShardBuilder<'a> {
 
         let roots = partition.get_roots_without_row();
         if level.is_source() {
-            roots.iter().for_each(|root| _ = set_bit(self.bytes, root.get_cell(layout)));
+            let cells = self.get_root_cells_mut();
+            roots.iter().for_each(|root| _ = set_bit(cells, root.get_cell(layout)));
         }
         let hasher = layout.get_hasher(level);
         self.add_absent_rows(level, hash_roots(layout, roots, move |it| hasher.hash_value(it)));
@@ -294,7 +308,7 @@ impl<'a> ShardBuilder<'a> {
         let child_bits = self.layout.child_bits;
         for cell in candidates.iter().map(|candidate| candidate.cell as usize) {
             match level.get_parent() {
-                None => set_bit(self.bytes, cell),
+                None => set_bit(self.get_root_cells_mut(), cell),
                 Some(_) => {
                     set_bit(&mut self.rows[cell >> child_bits].children, cell % (1 << child_bits))
                 }
@@ -304,6 +318,10 @@ impl<'a> ShardBuilder<'a> {
 
     fn write_tables(mut self) -> ShardCounts {
         let layout = self.layout;
+        if let Some((plane, cells)) = layout.root_words.zip(self.root_cells) {
+            self.counts.overflow.dropped_vote_count +=
+                write_compact_root(plane, &cells, self.key_hasher, self.bytes);
+        }
         for (table_index, table) in layout.tables.iter().enumerate() {
             let is_in_table = |row: &&Row| layout.get_table_index(row.prefix.level) == table_index;
             let rows: Vec<&Row> = self.rows.iter().filter(is_in_table).collect();

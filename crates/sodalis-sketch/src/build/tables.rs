@@ -2,6 +2,7 @@
 
 use super::candidates::Candidate;
 use super::rank::Rank;
+use super::set_bit;
 use super::solver::Solver;
 use crate::hash::Hasher;
 use crate::layout::{FamilyLayout, Plane, RowField};
@@ -80,6 +81,25 @@ fn write_plane<V: Copy, const SIZE: usize>(
     for (bytes, &slot) in shard[plane.get_range()].as_chunks_mut().0.iter_mut().zip(slots) {
         *bytes = encode(slot);
     }
+}
+
+/// Stores the nonzero words of `bitmap` in `plane`, and sets their bits in the mask with which `shard`
+/// starts. Returns the number of votes in the words that do not fit.
+pub(super) fn write_compact_root(
+    plane: Plane,
+    bitmap: &[u64],
+    key_hasher: Hasher,
+    shard: &mut [u8],
+) -> usize {
+    let mut indices = Vec::from_iter((0..bitmap.len()).filter(|&index| bitmap[index] != 0));
+    let get_key = |&index: &usize| key_hasher.hash_value(index as u64);
+    let mut solver = Solver::new(plane.slot_count);
+    let stored_count = solver.insert_heaviest(&mut indices, get_key, get_key);
+    let (stored, dropped) = indices.split_at(stored_count);
+    let slots = solver.solve_words(stored.iter().map(|&index| bitmap[index]).collect());
+    write_plane(shard, plane, &slots, u64::to_le_bytes);
+    stored.iter().for_each(|&index| _ = set_bit(shard, index));
+    dropped.iter().map(|&index| bitmap[index].count_ones() as usize).sum()
 }
 
 /// Stores the roles of the `hosts` that fit. Moves those to the front, and returns their number.

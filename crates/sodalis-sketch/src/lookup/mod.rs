@@ -65,14 +65,19 @@ impl Lookup {
     /// `indices` are the values of [`Prefix::index`].
     pub fn new(layout: &FamilyLayout, level: Level, indices: &[u64], field: RowField) -> Self {
         let hashes = indices.iter().map(|&index| layout.hash_prefix(Prefix { level, index }));
-        Self {
-            field,
-            plane: layout.get_plane(level, field),
-            first_bit: None,
-            hashes: hashes.collect(),
-            equations: Equations::default(),
-            buffers: Vec::new(),
-        }
+        Self::from_hashes(field, layout.get_plane(level, field), hashes.collect())
+    }
+
+    /// Returns a look-up of every word of the root, or `None` if that is not compact. The hash of a
+    /// word is its index.
+    pub fn from_compact_root(layout: &FamilyLayout) -> Option<Self> {
+        let (plane, indices) = (layout.root_words?, 0..layout.count_root_words() as u64);
+        Some(Self::from_hashes(RowField::RootWord, plane, indices.collect()))
+    }
+
+    fn from_hashes(field: RowField, plane: Plane, hashes: Arc<[u64]>) -> Self {
+        let (first_bit, equations, buffers) = Default::default();
+        Self { field, plane, first_bit, hashes, equations, buffers }
     }
 
     /// Reads only the eight bits from `first_bit` on of [`RowField::Attributes`], in a fifth of the time.

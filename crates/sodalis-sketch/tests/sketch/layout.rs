@@ -1,6 +1,6 @@
 use sodalis_sketch::{
-    Attributes, Kind, Layout, LayoutParameters, Parallelism, Report, Sketch, SketchBuilder,
-    get_component_size,
+    Attributes, Kind, Layout, LayoutParameters, LayoutPreset, Parallelism, Report, Sketch,
+    SketchBuilder, get_component_size,
 };
 
 fn create_layout(json: &str, member_count: usize) -> Layout {
@@ -18,6 +18,19 @@ fn default_upload_is_under_the_limit() {
         let upload_size: usize = (0..layout.get_shard_count()).map(get_upload_size).sum();
         assert!(upload_size < 8_400_000, "{upload_size} bytes leave no room for headers and TLS");
     }
+}
+
+#[test]
+fn large_layout_has_an_upload_of_3_megabytes_in_even_shards() {
+    let parameters = LayoutParameters::default().apply_preset(LayoutPreset::Large);
+    assert_eq!(parameters.validate_fields(), Ok(()));
+    assert_eq!(parameters.apply_preset(LayoutPreset::Default), LayoutParameters::default());
+    let layout = Layout::new(&parameters.adapt_to_members(2000), &[0; 32], 0);
+    let get_size = |shard| get_component_size(&layout, shard, true);
+    let sizes = Vec::from_iter((0..layout.get_shard_count()).map(get_size));
+    let sketch_size: usize = sizes.iter().sum();
+    assert!(2 * sketch_size < 2_900_000, "{sketch_size} bytes leave no room for headers and TLS");
+    assert!(sizes.iter().all(|&size| size < sketch_size / 16), "{sizes:?}");
 }
 
 #[test]
@@ -69,6 +82,8 @@ fn invalid_parameter_is_named() {
         (r#"{"ipv6_row_capacity": 1048576}"#, "must be at most 33554432 bytes"),
         (r#"{"ipv6_shard_count": 32}"#, "at most 16"),
         (r#"{"max_expanded_prefixes": 0}"#, "max_expanded_prefixes is 0"),
+        (r#"{"compact_root_votes": 0}"#, "compact_root_votes is 0"),
+        (r#"{"compact_root_votes": 65536}"#, "from ipv4_shard_count=16 to 57344"),
         (r#"{"max_probed_port": 1000}"#, "max_probed_port is 1000"),
     ] {
         let parameters: LayoutParameters = serde_json::from_str(json).unwrap();

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use sodalis_generator::{Detail, Findings, MIN_CONTRIBUTORS, Scenario, Traffic, get_member_name};
+use sodalis_generator::{Detail, Findings, Scenario, Traffic, get_member_name};
 use sodalis_protocol::Digest;
 use sodalis_protocol::ledger::Status;
 
@@ -47,8 +47,11 @@ pub fn check_result(traffic: &Traffic, json: &str) -> anyhow::Result<Verdict> {
     // Spoofed probes may overflow the scan window. Every expected source must still be there.
     let may_be_truncated =
         detail == Detail::Partial || parameters.scenario == Scenario::SpoofedUnused;
-    let expected_status =
-        if contributors.len() < MIN_CONTRIBUTORS { Status::Withheld } else { Status::Published };
+    let expected_status = if contributors.len() < traffic.get_min_contributors() {
+        Status::Withheld
+    } else {
+        Status::Published
+    };
     let checks = [
         (contributors.len() == summary.contributors.len(), "a contributor is unknown or repeated"),
         (

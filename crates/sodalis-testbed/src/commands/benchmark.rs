@@ -124,7 +124,7 @@ fn measure_cluster(
     let first_epoch = timing.get_epoch_at(start_millis) + 1;
     let traffic = run.traffic.create_traffic(
         specification.members.len(),
-        timing.epoch_seconds,
+        &specification.settings,
         first_epoch.0,
     )?;
     let duration_seconds = (timing.get_close_millis(first_epoch + run.epochs) - now_millis) / 1000;

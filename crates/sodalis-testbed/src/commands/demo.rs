@@ -78,7 +78,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let traffic = Arc::new(traffic_arguments.create_traffic(
         member_count,
-        timing.epoch_seconds,
+        &supervisor.get_cluster().get_specification().settings,
         first_epoch.0,
     )?);
     let processes = supervisor.get_cluster().list_processes(None)?;

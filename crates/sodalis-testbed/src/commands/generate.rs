@@ -12,7 +12,7 @@ use serde::Serialize;
 use sodalis_generator::{EpochExport, ExportStatistics, Feed, Findings, Traffic};
 use sodalis_host::get_unix_millis;
 
-use crate::local_cluster::{ClusterDirectory, TrafficArguments, send_feed};
+use crate::local_cluster::{ClusterDirectory, Settings, TrafficArguments, send_feed};
 
 /// The epoch length of a replay.
 const REPLAY_EPOCH_SECONDS: u64 = 10;
@@ -50,12 +50,12 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut destinations = Vec::new();
-    let (mut member_count, mut epoch_seconds) = (arguments.members, REPLAY_EPOCH_SECONDS);
+    let (mut member_count, mut settings) = (arguments.members, Settings::default());
+    settings.timing.epoch_seconds = REPLAY_EPOCH_SECONDS;
     if let Some(directory) = &arguments.cluster {
         let cluster = ClusterDirectory::open_path(directory)?;
         let specification = cluster.get_specification();
-        (member_count, epoch_seconds) =
-            (specification.members.len(), specification.settings.timing.epoch_seconds);
+        (member_count, settings) = (specification.members.len(), specification.settings.clone());
         let processes = cluster.list_processes(None)?;
         destinations.extend(
             processes.iter().filter_map(|process| Some((process.feed?, process.get_flow_addr()))),
@@ -66,10 +66,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let first_epoch = match arguments.output {
         Some(_) => REPLAY_FIRST_EPOCH,
-        None => get_unix_millis() / (epoch_seconds * 1000) + 1,
+        None => settings.timing.get_epoch_at(get_unix_millis()).0 + 1,
     };
     let epochs = first_epoch..first_epoch + u64::from(arguments.epochs);
-    let traffic = arguments.traffic.create_traffic(member_count, epoch_seconds, first_epoch)?;
+    let traffic = arguments.traffic.create_traffic(member_count, &settings, first_epoch)?;
     let statistics = match &arguments.output {
         Some(directory) => {
             let members_directory = directory.join("members");

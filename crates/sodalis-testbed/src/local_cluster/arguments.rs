@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use sodalis_generator::get_member_name;
 use sodalis_host::get_unix_millis;
 use sodalis_ledger::Retention;
-use sodalis_protocol::config::{MAX_MEMBER_COUNT, Timing};
+use sodalis_protocol::config::{MAX_MEMBER_COUNT, MIN_REPORTERS, Timing};
 use sodalis_protocol::{DetectionSettings, Epoch, GroupSet, Name};
-use sodalis_sketch::LayoutParameters;
+use sodalis_sketch::{LayoutParameters, LayoutPreset};
 
 const MAX_NODES_PER_GROUP: u64 = 256;
 const MAX_COLLECTORS_PER_MEMBER: u64 = 16;
@@ -39,6 +39,13 @@ pub struct ClusterArguments {
     /// The epoch length [default: 10].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=600))]
     pub epoch_seconds: Option<u64>,
+    /// The sketch's capacities: default, or large for an upload of 3 MB.
+    #[arg(long, value_name = "NAME")]
+    pub layout: Option<LayoutPreset>,
+    /// Members that must report a prefix before it is released [default: 3].
+    #[arg(long, value_name = "N",
+          value_parser = RangedU64ValueParser::<usize>::from(MIN_REPORTERS as u64..=MAX_MEMBER_COUNT as u64))]
+    pub min_reporters: Option<usize>,
     /// A TOML file with the consortium's `[timing]`, `[layout]` and `[detection]` tables.
     #[arg(long, value_name = "FILE")]
     pub settings: Option<PathBuf>,
@@ -51,12 +58,20 @@ pub struct ClusterArguments {
 }
 
 /// The consortium's settings.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    pub min_reporters: usize,
     pub timing: Timing,
     pub layout: LayoutParameters,
     pub detection: DetectionSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let (timing, layout, detection) = Default::default();
+        Self { min_reporters: MIN_REPORTERS, timing, layout, detection }
+    }
 }
 
 /// What a new cluster consists of.
@@ -99,6 +114,10 @@ impl ClusterArguments {
             .map(sodalis_host::read_settings_file)
             .transpose()?
             .unwrap_or_default();
+        settings.min_reporters = self.min_reporters.unwrap_or(settings.min_reporters);
+        if let Some(preset) = self.layout {
+            settings.layout = settings.layout.apply_preset(preset);
+        }
         let timing = &mut settings.timing;
         timing.epoch_seconds = self.epoch_seconds.unwrap_or(timing.epoch_seconds);
         ensure!(
@@ -141,6 +160,12 @@ impl ClusterArguments {
                 existing.collectors_per_member,
             ),
             ("epoch-seconds", 10, get_epoch_seconds(&requested), get_epoch_seconds(existing)),
+            (
+                "min-reporters",
+                MIN_REPORTERS,
+                requested.settings.min_reporters,
+                existing.settings.min_reporters,
+            ),
             ("base-port", 0, get_base_port(&requested), get_base_port(existing)),
         ] {
             ensure!(
@@ -151,6 +176,10 @@ impl ClusterArguments {
         ensure!(
             self.retention.is_none() || self.retention == existing.retention,
             "--retention differs from the retention of the existing cluster"
+        );
+        ensure!(
+            self.layout.is_none() || requested.settings.layout == existing.settings.layout,
+            "--layout differs from the layout of the existing cluster"
         );
         ensure!(
             self.settings.is_none() || requested.settings == existing.settings,

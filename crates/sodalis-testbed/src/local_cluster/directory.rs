@@ -194,10 +194,12 @@ impl ClusterDirectory {
                 MemberConfiguration { signing_key: keys.signing_key.get_public_key(), authorities },
             )
         });
-        let Settings { timing, layout, detection } = specification.settings.clone();
+        let Settings { min_reporters, timing, layout, detection } = specification.settings.clone();
         let initial =
             Configuration::create_initial(specification.first_epoch, groups, members.collect());
-        let configuration = Configuration { timing, layout, detection, ..initial };
+        let min_contributors = initial.min_contributors.max(min_reporters);
+        let configuration =
+            Configuration { min_reporters, min_contributors, timing, layout, detection, ..initial };
         let signing_keys = PerGroup::from_fn(specification.groups, |group| {
             &keys[&Party::Group(group)].signing_key
         });

@@ -9,6 +9,8 @@ use sodalis_generator::{
     UdpSink,
 };
 
+use super::Settings;
+
 /// The options that every command with synthetic traffic shares.
 #[derive(Clone, Debug, clap::Args)]
 pub struct TrafficArguments {
@@ -34,19 +36,20 @@ impl TrafficArguments {
     pub fn create_traffic(
         &self,
         member_count: usize,
-        epoch_seconds: u64,
+        settings: &Settings,
         first_epoch: u64,
     ) -> anyhow::Result<Traffic> {
         Ok(Traffic::new(TrafficParameters {
             seed: self.seed,
             scenario: self.scenario,
             member_count,
-            epoch_seconds: epoch_seconds.try_into()?,
+            epoch_seconds: settings.timing.epoch_seconds.try_into()?,
             first_epoch,
             records_per_second: self.records_per_second,
             formats: self.formats.clone(),
             is_stateless: self.stateless,
-        })?)
+        })?
+        .with_min_reporters(settings.min_reporters))
     }
 }
 

@@ -8,5 +8,6 @@ pub mod maintenance;
 pub mod pool;
 pub mod prefixes;
 pub mod proposal;
+pub mod recommendations;
 pub mod sample;
 pub mod signatures;

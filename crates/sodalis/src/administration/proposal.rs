@@ -10,6 +10,7 @@ use sodalis_host::read_settings_file;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, Proposal};
 use sodalis_protocol::{Configuration, Epoch, GroupId, GroupSet, Name, Party, PerGroup};
+use sodalis_sketch::LayoutPreset;
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
@@ -38,6 +39,9 @@ pub struct Changes {
     /// Hand this group over to the new operator in the public files
     #[arg(long, value_name = "GROUP")]
     replace_group: Option<GroupId>,
+    /// Set the sketch's capacities: default, or large for an upload of 3 MB
+    #[arg(long, value_name = "NAME")]
+    layout: Option<LayoutPreset>,
     /// A TOML file of settings to change
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
@@ -50,7 +54,11 @@ impl Changes {
     /// Returns the unsigned successor of `parent`, or else version 1.
     pub fn create_proposal(&self, parent: Option<&Configuration>) -> anyhow::Result<Proposal> {
         let settings = self.settings.as_deref().map(read_settings_file).transpose()?;
-        let changed = apply_settings(&self.change_parties(parent)?, settings.unwrap_or_default())?;
+        let mut changed = self.change_parties(parent)?;
+        if let Some(preset) = self.layout {
+            changed.layout = changed.layout.apply_preset(preset);
+        }
+        let changed = apply_settings(&changed, settings.unwrap_or_default())?;
         // No recorded version starts sooner.
         let window_millis =
             parent.map_or(0, |it| it.timing.get_window_length() * it.timing.get_epoch_millis());

@@ -16,6 +16,7 @@ use crate::administration::connection::ConnectionArguments;
 use crate::administration::differences::{print_proposal, print_version};
 use crate::administration::keys::KeyDirectory;
 use crate::administration::proposal::Changes;
+use crate::administration::recommendations::list_recommendations;
 use crate::administration::signatures::{SignatureFile, assemble_first_version, check_own_keys};
 
 #[derive(clap::Args)]
@@ -133,6 +134,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let parent = session.get_history().map(Consortium::get_latest);
             let proposal = changes.create_proposal(parent)?;
             print_proposal(&proposal, parent)?;
+            for recommendation in list_recommendations(&proposal.configuration) {
+                eprintln!("recommendation: {recommendation}");
+            }
             if let Some(path) = output {
                 return write_toml_file(&path, &proposal.configuration);
             }

@@ -1,0 +1,68 @@
+//! The settings that suit the number of members.
+
+use sodalis_protocol::Configuration;
+
+/// The most members for each `min_reporters` from 3 on. `journal/min-reporters.md` has the false
+/// listings at each size.
+const MAX_MEMBER_COUNTS: [usize; 2] = [200, 1000];
+const LOWEST_MIN_REPORTERS: usize = sodalis_protocol::config::MIN_REPORTERS;
+/// From this many members on, the large layout halves the bytes that a group receives.
+const MIN_LARGE_LAYOUT_MEMBER_COUNT: usize = 400;
+
+fn recommend_min_reporters(member_count: usize) -> usize {
+    LOWEST_MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
+}
+
+/// Returns a sentence for each setting of `configuration` that does not suit its number of members.
+pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
+    let (member_count, mut recommendations) = (configuration.members.len(), Vec::new());
+    let min_reporters = recommend_min_reporters(member_count);
+    if configuration.min_reporters < min_reporters {
+        recommendations.push(format!(
+            "with {member_count} members, set min_reporters = {min_reporters} in a --settings file; \
+             {} members vote for an innocent source too often by chance",
+            configuration.min_reporters
+        ));
+    }
+    if member_count >= MIN_LARGE_LAYOUT_MEMBER_COUNT
+        && configuration.layout.compact_root_votes.is_none()
+    {
+        recommendations.push(format!(
+            "with {member_count} members, pass --layout large; it shrinks each upload from 8 MB to \
+             3 MB, and holds 32,768 IPv4 /24s for each member instead of a million"
+        ));
+    }
+    recommendations
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::testing::TestConsortium;
+    use sodalis_sketch::{LayoutParameters, LayoutPreset};
+
+    use super::*;
+
+    #[test]
+    fn only_settings_below_the_recommendation_are_named() {
+        let cases: [(_, _, _, &[&str]); 6] = [
+            (200, 3, LayoutPreset::Default, &[]),
+            (201, 3, LayoutPreset::Default, &["min_reporters = 4"]),
+            (400, 3, LayoutPreset::Default, &["min_reporters = 4", "--layout large"]),
+            (400, 4, LayoutPreset::Large, &[]),
+            (1000, 5, LayoutPreset::Default, &["--layout large"]),
+            (1001, 4, LayoutPreset::Large, &["min_reporters = 5"]),
+        ];
+        let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();
+        let member = configuration.members.values().next().unwrap().clone();
+        for (member_count, min_reporters, preset, expected) in cases {
+            let names = (0..member_count).map(|index| format!("m{index}").parse().unwrap());
+            configuration.members = names.map(|name| (name, member.clone())).collect();
+            configuration.min_reporters = min_reporters;
+            configuration.layout = LayoutParameters::default().apply_preset(preset);
+            let actual = list_recommendations(&configuration);
+            let is_expected = actual.len() == expected.len()
+                && actual.iter().zip(expected).all(|(text, part)| text.contains(part));
+            assert!(is_expected, "member_count={member_count}: {actual:?}");
+        }
+    }
+}
