@@ -44,7 +44,8 @@ fn list_setting_changes() -> Vec<Change> {
         ipv4_row_capacity = 128,
         ipv6_row_capacity = 64,
         max_expanded_prefixes = 128,
-        max_probed_port = 511
+        max_probed_port = 511,
+        compact_root_votes = Some(32)
     );
     let others = list_changes!(
         Configuration,
