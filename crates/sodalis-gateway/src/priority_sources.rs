@@ -9,9 +9,9 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::Findings;
 use sodalis_submitter::SubmissionBuilder;
 
-/// Gives `builder` the sources that are new in the last two results, since only every second epoch
-/// has room for many. Returns `None` if a result is unavailable; those sources then get their rows in
-/// the ordinary order. No build waits for this function.
+/// Gives `builder` the new sources of the previous epoch's result. Returns `None` if that result or
+/// the one before it is unavailable; those sources then get their rows in the ordinary order. No
+/// build waits for this function.
 pub(super) async fn prioritize_new_sources(
     host: Arc<dyn Host>,
     ledger: Ledger,
@@ -19,7 +19,7 @@ pub(super) async fn prioritize_new_sources(
 ) -> Option<()> {
     let latest_epoch = builder.epoch.get_previous()?;
     let latest = read_stored_body(&ledger, latest_epoch).await?;
-    let previous = read_stored_body(&ledger, latest_epoch.get_previous()?.get_previous()?).await?;
+    let previous = read_stored_body(&ledger, latest_epoch.get_previous()?).await?;
     let prioritize = move || {
         let (previous, latest) = (decompress_body(previous).ok()?, decompress_body(latest).ok()?);
         let sources = Findings::list_new_sources_without_rows(&previous, &latest);

@@ -22,10 +22,8 @@ const CELLS_PER_VOTE: usize = 13;
 const IPV6_SOURCES_PER_ROW: usize = 8;
 /// A member's host votes, as a multiple of its rows in one table.
 const HOSTS_PER_ROW: usize = 8;
-/// In an even epoch, new sources and their children take at most one in this many rows of a level.
+/// At most one in this many rows goes to new sources ahead of their turn.
 const ROWS_PER_PRIORITY_ROW: usize = 4;
-/// In an odd epoch, there is at most one new source for this many rows.
-const ROWS_PER_PRIORITY_SOURCE: usize = 2;
 /// Spare rows come in whole blocks, so a small table has none.
 const SPARE_ROWS_PER_BLOCK: usize = 32;
 
@@ -89,7 +87,7 @@ impl Layout {
                 sources.map(|&it| (get_shard_index(it.index), family.hash_prefix(it), it.index)),
             );
             ranks.sort_unstable();
-            let max_count = family.count_max_priority_sources();
+            let max_count = family.row_capacity / ROWS_PER_PRIORITY_ROW;
             let shards = ranks.chunk_by(|first, second| first.0 == second.0);
             family.priority_sources =
                 shards.flat_map(|ranks| ranks.iter().take(max_count)).map(|it| it.2).collect();
@@ -328,17 +326,6 @@ impl FamilyLayout {
                 .map(|level| create_hasher(format!("level {level}")))
                 .collect(),
         }
-    }
-
-    /// New sources may have any number of children. A limit on the children that a member has seen
-    /// would disclose them to a prober, so every second epoch instead assumes the maximum. That
-    /// leaves most rows of those epochs to the other sources, whatever the new ones are.
-    fn count_max_priority_sources(&self) -> usize {
-        if !self.epoch.is_multiple_of(2) {
-            return self.row_capacity / ROWS_PER_PRIORITY_SOURCE;
-        }
-        let levels_per_table = (self.family.get_levels().len() - 1) / self.tables.len();
-        (self.row_capacity / levels_per_table / ROWS_PER_PRIORITY_ROW) >> self.child_bits
     }
 
     /// Returns whether the root is a mask and a table of words, and not a bit for each cell.
