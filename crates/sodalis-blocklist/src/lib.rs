@@ -2,6 +2,7 @@
 //! `docs/operating/blocklist.md` states its rules.
 
 mod allowlist;
+mod enrichment;
 mod evidence;
 mod formats;
 mod listing;
@@ -17,6 +18,7 @@ pub use allowlist::{
     ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, migrate_allowlist,
     parse_prefix, read_allowlist, write_allowlist,
 };
+pub use enrichment::{Asn, Country, Enrichment, EnrichmentSettings, Origin};
 pub use evidence::{Action, Evidence};
 pub use formats::crowdsec::{
     BouncerKind, DELETION_RETENTION_SECONDS, Decision, DecisionFilter, DecisionLog, Delivery,

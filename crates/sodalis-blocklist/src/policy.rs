@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Flag, FlagSet, Kind, Service, Vector};
 
 use crate::ranking::retain_strongest;
-use crate::{Action, Blocklist, BlocklistEntry, Evidence};
+use crate::{
+    Action, Asn, Blocklist, BlocklistEntry, Country, EnrichmentSettings, Evidence, Origin,
+};
 
 /// The limits of [`Selections`], which bound its memory at 72 MB.
 const MAX_SELECTION_COUNT: usize = 256;
@@ -28,9 +30,54 @@ pub struct OutputPolicy {
     pub kinds: Vec<Kind>,
     pub vectors: Vec<Vector>,
     pub services: Vec<Service>,
+    pub asns: Vec<Asn>,
+    pub countries: Vec<Country>,
+    pub tags: Vec<String>,
+    pub exclude_asns: Vec<Asn>,
+    pub exclude_countries: Vec<Country>,
+    pub exclude_tags: Vec<String>,
 }
 
 impl OutputPolicy {
+    fn needs_databases(&self) -> bool {
+        let asn_count = self.asns.len() + self.exclude_asns.len();
+        asn_count + self.countries.len() + self.exclude_countries.len() > 0
+    }
+
+    pub fn has_origin_condition(&self) -> bool {
+        self.needs_databases() || self.tags.len() + self.exclude_tags.len() > 0
+    }
+
+    /// Fails if a condition needs a database or a list that `enrichment` lacks.
+    pub fn check_enrichment(&self, enrichment: &EnrichmentSettings) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.needs_databases() || enrichment.has_databases(),
+            "a selection by AS or country needs enrichment.databases"
+        );
+        self.tags.iter().chain(&self.exclude_tags).try_for_each(|tag| enrichment.check_tag(tag))
+    }
+
+    /// An unknown AS or country is neither selected nor excluded.
+    pub fn matches_origin(&self, origin: Option<&Origin>) -> bool {
+        fn is_selected<T: PartialEq>(values: &[T], included: &[T], excluded: &[T]) -> bool {
+            (included.is_empty() || values.iter().any(|value| included.contains(value)))
+                && (excluded.is_empty() || !values.iter().any(|value| excluded.contains(value)))
+        }
+        static UNKNOWN: Origin =
+            Origin { asn: None, as_name: None, country: None, tags: Vec::new() };
+        if !self.has_origin_condition() {
+            return true;
+        }
+        let Origin { asn, country, tags, .. } = origin.unwrap_or(&UNKNOWN);
+        is_selected(asn.as_slice(), &self.asns, &self.exclude_asns)
+            && is_selected(country.as_slice(), &self.countries, &self.exclude_countries)
+            && is_selected(tags, &self.tags, &self.exclude_tags)
+    }
+
+    pub fn matches_entry(&self, entry: &BlocklistEntry) -> bool {
+        self.matches_evidence(&entry.evidence) && self.matches_origin(entry.origin)
+    }
+
     pub fn matches_evidence(&self, evidence: &Evidence) -> bool {
         fn has_any_flag<F: Flag>(flags: FlagSet<F>, expected: &[F]) -> bool {
             expected.is_empty() || expected.iter().any(|&flag| flags.contains_flag(flag))
@@ -58,7 +105,7 @@ impl OutputPolicy {
         candidates: &[BlocklistEntry],
         current: &[IpNet],
     ) -> Blocklist {
-        let matches = candidates.iter().filter(|entry| self.matches_evidence(&entry.evidence));
+        let matches = candidates.iter().filter(|entry| self.matches_entry(entry));
         let (mut entries, mut summary) = (Vec::from_iter(matches), blocklist.summary.clone());
         let max_count = self.max_entries.map_or(usize::MAX, NonZeroUsize::get);
         summary.enforce = self.enforce.unwrap_or(summary.enforce);
@@ -96,7 +143,7 @@ impl Selections {
             let is_unchanged = range.is_none()
                 && policy.enforce.is_none_or(|enforce| enforce == summary.enforce)
                 && summary.is_stale_for(policy.min_members) == summary.stale
-                && entries.iter().all(|entry| policy.matches_evidence(&entry.evidence));
+                && entries.iter().all(|entry| policy.matches_entry(entry));
             return match is_unchanged {
                 true => blocklist.clone(),
                 false => Arc::new(policy.select_entries(blocklist, candidates)),

@@ -21,6 +21,8 @@ pub enum ProtectionReason {
     Allowlist,
     /// In `detection.allowlist` of the gateway or the consortium.
     ConfiguredAllowlist,
+    /// In a list that `blocklist.exclude_tags` names.
+    ExcludedTag,
     AggregatorNetwork,
     RootNameServer,
     TldNameServer,
@@ -34,6 +36,7 @@ impl fmt::Display for ProtectionReason {
             Self::OwnAddressSpace => "this member's address space",
             Self::Allowlist => "the allowlist",
             Self::ConfiguredAllowlist => "detection.allowlist",
+            Self::ExcludedTag => "blocklist.exclude_tags",
             Self::AggregatorNetwork => "an aggregator group's network",
             Self::RootNameServer => "a root name server",
             Self::TldNameServer => "a top-level domain's name server",
@@ -56,7 +59,8 @@ pub struct PrefixSet(Vec<IpNet>);
 impl PrefixSet {
     pub fn new(prefixes: impl IntoIterator<Item = IpNet>) -> Self {
         let mut prefixes: Vec<_> = prefixes.into_iter().map(|prefix| prefix.trunc()).collect();
-        prefixes.sort_unstable();
+        // This sort takes linear time for the long, sorted list of a tag.
+        prefixes.sort();
         prefixes.dedup_by(|next, previous| previous.contains(&*next));
         Self(prefixes)
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::{Configuration, Consortium, Epoch};
 use sodalis_sketch::{get_member_band, list_upper_bands};
 
-use crate::{Format, OutputPolicy, parse_root_zone};
+use crate::{EnrichmentSettings, Format, OutputPolicy, parse_root_zone};
 
 const MAX_EXPIRY_SECONDS: u64 = 86_400;
 const MAX_ENTRY_LIMIT: usize = 2_000_000;
@@ -34,6 +34,8 @@ pub struct BlocklistSettings {
     pub reflector_bytes_per_second: u32,
     /// A copy of the DNS root zone, whose name servers are protected like the built-in ones.
     pub root_zone_file: Option<PathBuf>,
+    /// No entry is listed that overlaps a prefix with one of these tags.
+    pub exclude_tags: Vec<String>,
     pub outputs: Vec<OutputSettings>,
 }
 
@@ -47,6 +49,7 @@ impl Default for BlocklistSettings {
             min_members: 3,
             reflector_bytes_per_second: 1_250_000,
             root_zone_file: None,
+            exclude_tags: Vec::new(),
             outputs: Vec::new(),
         }
     }
@@ -123,6 +126,17 @@ impl BlocklistSettings {
                 .with_context(|| format!("invalid policy.actions for {path}"))?;
         }
         Ok(())
+    }
+
+    /// Fails if a policy needs a database or a list that `enrichment` lacks.
+    pub fn check_enrichment(&self, enrichment: &EnrichmentSettings) -> anyhow::Result<()> {
+        for tag in &self.exclude_tags {
+            enrichment.check_tag(tag).context("invalid blocklist.exclude_tags")?;
+        }
+        self.outputs.iter().try_for_each(|output| {
+            let describe_output = || format!("invalid policy for {}", output.path.display());
+            output.policy.check_enrichment(enrichment).with_context(describe_output)
+        })
     }
 
     /// Fails if a `min_members` lies between the bands that results state, because it would exclude

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
 use crate::ranking::retain_strongest;
-use crate::{Action, BlocklistSettings, Evidence, Listing, PrefixSet, join_sorted};
+use crate::{
+    Action, BlocklistSettings, Enrichment, Evidence, Listing, Origin, PrefixSet, join_sorted,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlocklistEntry {
@@ -25,6 +27,9 @@ pub struct BlocklistEntry {
     /// source's name. A reflector's responses are its own.
     pub spoofable: bool,
     pub reflector: bool,
+    /// `None` without an `[enrichment]` table.
+    #[serde(flatten, deserialize_with = "Origin::deserialize_interned")]
+    pub origin: Option<&'static Origin>,
     /// When another field last changed, in Unix seconds.
     #[serde(skip)]
     pub modified_second: u32,
@@ -64,6 +69,9 @@ pub struct BlocklistSummary {
     /// The UDP source ports of the reflected floods in the unexpired results, in ascending order.
     #[serde(default)]
     pub reflection_ports: Vec<u16>,
+    /// Whether the entries have an `origin`.
+    #[serde(skip)]
+    pub has_origins: bool,
     /// When the entries or `omitted_count` last changed, in Unix seconds.
     #[serde(skip)]
     pub modified_second: Option<u32>,
@@ -126,6 +134,7 @@ impl Blocklist {
                 evidence,
                 spoofable: action != Action::RateLimit,
                 reflector: action == Action::RateLimit,
+                origin: None,
                 modified_second: 0,
             }
         };
@@ -145,6 +154,19 @@ impl Blocklist {
             });
         summary.entry_count = entries.len();
         Self { summary, entries }
+    }
+
+    /// Sets each `origin`. Only the prefixes that are not among the `known` entries are looked up.
+    pub fn set_origins(&mut self, enrichment: &Enrichment, known: &[BlocklistEntry]) {
+        self.summary.has_origins = enrichment.is_configured();
+        if self.summary.has_origins {
+            let mut find_origin = enrichment.create_lookup();
+            for pair in join_sorted(known, &mut self.entries, |old| old.prefix, |new| new.prefix) {
+                if let (old, Some(new)) = pair {
+                    new.origin = old.and_then(|old| old.origin).or_else(|| find_origin(new.prefix));
+                }
+            }
+        }
     }
 
     /// Sets each `modified_second` by a comparison with the `previous` version. Every modification

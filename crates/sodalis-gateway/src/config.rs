@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_blocklist::BlocklistSettings;
+use sodalis_blocklist::{BlocklistSettings, EnrichmentSettings};
 use sodalis_collector::CollectorSettings;
 use sodalis_detect::{MemberPolicy, MemberSettings};
 use sodalis_ledger::{Retention, SizeLimit};
@@ -72,6 +72,8 @@ pub struct GatewayConfig {
     #[serde(default)]
     pub blocklist: BlocklistSettings,
     #[serde(default)]
+    pub enrichment: EnrichmentSettings,
+    #[serde(default)]
     pub webhooks: Vec<WebhookSettings>,
     /// The embedded collector.
     pub collector: Option<CollectorSettings>,
@@ -102,6 +104,7 @@ impl GatewayConfig {
             .chain(&mut config.blocklist.root_zone_file))
         .chain(config.webhooks.iter_mut().flat_map(|webhook| &mut webhook.token_file));
         sodalis_host::resolve_paths(path, paths);
+        sodalis_host::resolve_paths(path, config.enrichment.list_paths_mut());
         Ok(config)
     }
 
@@ -118,6 +121,8 @@ impl GatewayConfig {
             );
         }
         self.blocklist.validate_fields()?;
+        self.enrichment.validate_fields()?;
+        self.blocklist.check_enrichment(&self.enrichment)?;
         self.webhooks.iter().try_for_each(|webhook| webhook.parse_host().map(drop))?;
         let (retention, expiry_seconds) = (self.retention, self.blocklist.expiry_seconds);
         ensure!(

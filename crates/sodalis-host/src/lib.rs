@@ -14,6 +14,7 @@ mod list_file;
 mod private_file;
 mod signals;
 mod system;
+mod time;
 mod time_slice;
 
 use std::pin::Pin;
@@ -36,6 +37,7 @@ pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use private_file::{IfExists, write_private_file};
 pub use signals::wait_for_termination;
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
+pub use time::parse_time;
 pub use time_slice::shorten_time_slice;
 
 /// Bounds the threads of one job, so that several processes can share a large machine.

@@ -4,7 +4,7 @@
 use std::io::{self, Write};
 
 use super::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports, write_header};
-use crate::{Blocklist, BlocklistSettings};
+use crate::{Blocklist, FormatContext};
 
 /// NO_EXPORT (RFC 1997).
 const NO_EXPORT: &str = "bgp_community.add((65535, 65281));";
@@ -34,11 +34,11 @@ pub fn write_blackhole_routes(output: &mut impl Write, blocklist: &Blocklist) ->
 pub fn write_flowspec_routes(
     output: &mut impl Write,
     blocklist: &Blocklist,
-    settings: &BlocklistSettings,
+    context: FormatContext,
 ) -> io::Result<()> {
     write_header(output, blocklist)?;
     let (discard, limit) =
-        (format_traffic_rate(0), format_traffic_rate(settings.reflector_bytes_per_second));
+        (format_traffic_rate(0), format_traffic_rate(context.reflector_bytes_per_second));
     for version in IpVersion::ALL {
         let channel = format!("flow{}", version as u8);
         let protocol = if version == IpVersion::V4 { "proto" } else { "next header" };

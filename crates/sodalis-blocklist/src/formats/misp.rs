@@ -109,7 +109,7 @@ impl MispEvent {
         blocklist: &Blocklist,
         context: FormatContext,
     ) -> impl Serialize {
-        let lifetime = SignedDuration::from_secs(context.settings.expiry_seconds as i64);
+        let lifetime = SignedDuration::from_secs(context.expiry_seconds as i64);
         let create_attribute = move |entry: &BlocklistEntry| Attribute {
             uuid: derive_uuid(&(context.member, entry.prefix)),
             value_type: "ip-src",

@@ -1,10 +1,11 @@
 //! The blocklist as input for other programs. Only prefixes, numbers and fixed names are written,
-//! so no text from a peer or an operator reaches a firewall or router.
+//! so no text from a peer, an operator or a database reaches a firewall or router.
 
 mod bird;
 pub mod crowdsec;
 pub mod misp;
 pub mod nftables;
+mod routeros;
 
 use std::io::{self, Write};
 use std::sync::LazyLock;
@@ -18,7 +19,7 @@ use sodalis_sketch::Vector;
 
 use crate::{
     Action, Blocklist, BlocklistEntry, BlocklistSettings, BlocklistSummary, Evidence, MispEvent,
-    OutputPolicy,
+    Origin, OutputPolicy,
 };
 
 /// Every FlowSpec route repeats the ports, and BIRD refuses a route with over about 1,300.
@@ -42,14 +43,24 @@ pub enum Format {
     Bird,
     /// BIRD 2 FlowSpec routes.
     Flowspec,
+    /// A script for `/import` on RouterOS 7.
+    Routeros,
 }
 
 /// What a format needs besides the list.
 #[derive(Clone, Copy)]
 pub struct FormatContext<'a> {
     pub member: &'a Name,
-    pub settings: &'a BlocklistSettings,
+    pub reflector_bytes_per_second: u32,
+    pub expiry_seconds: u64,
     pub now: Timestamp,
+}
+
+impl<'a> FormatContext<'a> {
+    pub fn new(member: &'a Name, settings: &BlocklistSettings, now: Timestamp) -> Self {
+        let BlocklistSettings { reflector_bytes_per_second, expiry_seconds, .. } = *settings;
+        Self { member, reflector_bytes_per_second, expiry_seconds, now }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -119,15 +130,21 @@ impl Format {
     }
 
     /// Returns whether each entry states its expiry. Otherwise it stays until it is withdrawn.
+    /// A router that fetches a `routeros` file periodically would renew its timeouts forever.
     pub fn has_expiries(self) -> bool {
         matches!(self, Self::Json | Self::Csv | Self::Nftables)
+    }
+
+    /// Returns whether the contents state the time that remains until each expiry.
+    pub fn has_timeouts(self) -> bool {
+        matches!(self, Self::Nftables | Self::Routeros)
     }
 
     /// Makes `policy` select only entries that the format writes, so that no other entry counts
     /// towards its `max_entries`. Fails if it names another action.
     pub fn restrict_actions(self, policy: &mut OutputPolicy) -> anyhow::Result<()> {
         let supported: &[Action] = match self {
-            Self::Text | Self::Bird => &[Action::Block],
+            Self::Text | Self::Bird | Self::Routeros => &[Action::Block],
             Self::Nftables | Self::Flowspec => &[Action::Block, Action::RateLimit],
             Self::Json | Self::Csv | Self::Misp => return Ok(()),
         };
@@ -166,8 +183,9 @@ impl Format {
                 &MispEvent::new(&blocklist.summary, context).add_entries(blocklist, context),
             ),
             Self::Nftables => nftables::write_script(output, blocklist, context),
+            Self::Routeros => routeros::write_script(output, blocklist, context),
             Self::Bird => bird::write_blackhole_routes(output, blocklist),
-            Self::Flowspec => bird::write_flowspec_routes(output, blocklist, context.settings),
+            Self::Flowspec => bird::write_flowspec_routes(output, blocklist, context),
         }
     }
 
@@ -194,7 +212,7 @@ impl Format {
         context: FormatContext,
     ) -> Digest {
         let mut rules = match self {
-            Self::Nftables | Self::Misp => &self
+            Self::Nftables | Self::Routeros | Self::Misp => &self
                 .render_file(blocklist, FormatContext { now: Timestamp::UNIX_EPOCH, ..context }),
             _ => contents,
         };
@@ -227,16 +245,20 @@ fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()>
 }
 
 fn write_csv(output: &mut impl Write, blocklist: &Blocklist) -> io::Result<()> {
-    write!(
-        output,
-        "prefix,action,enforce,since,expires,{},omitted_count\r\n",
-        Evidence::CSV_HEADER
-    )?;
+    write!(output, "prefix,action,enforce,since,expires,{},omitted_count", Evidence::CSV_HEADER)?;
+    if blocklist.summary.has_origins {
+        write!(output, ",{}", Origin::CSV_HEADER)?;
+    }
+    write!(output, "\r\n")?;
     let enforce = blocklist.summary.enforce;
-    for BlocklistEntry { prefix, action, since, expires, evidence, .. } in &blocklist.entries {
+    for BlocklistEntry { prefix, action, since, expires, evidence, origin, .. } in
+        &blocklist.entries
+    {
         write!(output, "{prefix},{},{enforce},{since},{expires},", action.get_name())?;
         evidence.write_csv_columns(output)?;
-        write!(output, ",{}\r\n", blocklist.summary.omitted_count)?;
+        write!(output, ",{}", blocklist.summary.omitted_count)?;
+        origin.map_or(Ok(()), |origin| origin.write_csv_columns(output))?;
+        write!(output, "\r\n")?;
     }
     Ok(())
 }

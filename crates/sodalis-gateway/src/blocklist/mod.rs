@@ -3,6 +3,7 @@
 mod allowlist;
 mod impact;
 mod outputs;
+mod policy;
 mod resumption;
 mod service;
 mod versions;
@@ -11,5 +12,6 @@ pub(super) use allowlist::AllowlistError;
 pub(super) use impact::BlocklistImpact;
 pub(super) use outputs::OutputHealth;
 pub use outputs::withdraw_entries;
+pub use policy::Policy;
 pub(super) use service::BlocklistService;
 pub(super) use versions::{BlocklistVersion, Readiness};

@@ -12,22 +12,21 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_blocklist::{
-    Action, AllowlistEntry, AllowlistRequest, Blocklist, BlocklistSettings, FormatContext,
-    Listings, OutputPolicy, PrefixSet, Protection, Selections, StoredEntry, canonicalize_prefix,
+    Action, AllowlistEntry, AllowlistRequest, Blocklist, FormatContext, Listings, OutputPolicy,
+    PrefixSet, Protection, ProtectionReason, Selections, StoredEntry, canonicalize_prefix,
     find_unreachable_min_members, list_protections,
 };
 use sodalis_collector::intake::Intake;
-use sodalis_detect::MemberSettings;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
-use super::OutputHealth;
 use super::allowlist::{Allowlist, AllowlistError};
 use super::impact::ImpactMeter;
 use super::resumption::Resumption;
 use super::versions::{BlocklistVersion, BlocklistVersions, Readiness};
+use super::{OutputHealth, Policy};
 use crate::clock::convert_to_timestamp;
 use crate::metrics::add_metric;
 use crate::{Gateway, GatewayConfig};
@@ -39,10 +38,8 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct BlocklistService {
     pub(super) gateway: Arc<Gateway>,
     pub(super) intake: Intake,
-    member: MemberSettings,
-    pub settings: BlocklistSettings,
+    policy: watch::Sender<Arc<Policy>>,
     pub selections: Arc<Selections>,
-    root_zone: Vec<IpNet>,
     allowlist: Allowlist,
     expiry_checked: Notify,
     state: Arc<Mutex<State>>,
@@ -64,6 +61,8 @@ pub struct BlocklistService {
 #[derive(Default)]
 struct State {
     listings: Listings,
+    /// The policy from which the current list follows.
+    applied_policy: Option<Arc<Policy>>,
     /// The entries before the start, which win the ties of the next list.
     restored_prefixes: Option<Vec<IpNet>>,
     /// The last epoch that published each source port of a reflected flood.
@@ -91,7 +90,7 @@ impl BlocklistService {
         config: &GatewayConfig,
         registry: &mut Registry,
     ) -> anyhow::Result<Self> {
-        let (member, settings) = (config.get_member_settings(), config.blocklist.clone());
+        let (policy, settings) = (Policy::read_files(config)?, &config.blocklist);
         if let Some(warning) = settings
             .check_member_bands_at(&gateway.get_consortium(), gateway.get_current_epoch())?
         {
@@ -115,7 +114,7 @@ impl BlocklistService {
                 "output_failing",
                 "Whether an output's last update failed",
             ),
-            root_zone: settings.read_root_zone()?,
+            policy: watch::Sender::new(Arc::new(policy)),
             expiry_checked: Notify::new(),
             action_gauges: add_metric(registry, "entries_by_action", "Entries by action"),
             omitted_gauge: add_metric(registry, "omitted_entries", "Entries over max_entries"),
@@ -124,11 +123,13 @@ impl BlocklistService {
             stale_gauge: add_metric(registry, "stale", "Whether the newest epoch is unpublished"),
             gateway,
             intake,
-            member,
-            settings,
         };
         service.publish_changes(service.lock_state().await).await;
         Ok(service)
+    }
+
+    pub fn get_policy(&self) -> Arc<Policy> {
+        self.policy.borrow().clone()
     }
 
     /// Returns `None` while the gateway is still reading its ledger.
@@ -160,11 +161,11 @@ impl BlocklistService {
     }
 
     pub fn get_format_context(&self) -> FormatContext<'_> {
-        FormatContext {
-            member: &self.gateway.member,
-            settings: &self.settings,
-            now: self.gateway.get_time(),
-        }
+        FormatContext::new(
+            &self.gateway.member,
+            &self.get_policy().settings,
+            self.gateway.get_time(),
+        )
     }
 
     pub fn list_output_health(&self) -> Vec<OutputHealth> {
@@ -174,7 +175,7 @@ impl BlocklistService {
     /// Returns the number of epochs, the newest included, whose results can have listings.
     pub fn get_window_epoch_count(&self) -> u64 {
         let epoch_seconds = self.gateway.get_consortium().get_latest().timing.epoch_seconds;
-        self.settings.expiry_seconds.div_ceil(epoch_seconds)
+        self.get_policy().settings.expiry_seconds.div_ceil(epoch_seconds)
     }
 
     /// Returns the first of those epochs if `newest_epoch` is the last.
@@ -185,7 +186,7 @@ impl BlocklistService {
     /// Adds the next result. It takes effect at the next [`Self::publish_results`].
     pub async fn add_result(&self, result: Arc<EpochResult>) {
         let mut state = self.lock_state().await;
-        let (settings, window_start) = (self.settings.clone(), self.get_window_start(result.epoch));
+        let (policy, window_start) = (self.get_policy(), self.get_window_start(result.epoch));
         let add_sources = move || {
             state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
@@ -193,7 +194,12 @@ impl BlocklistService {
                 let ports = result.activity.reflection_ports.iter();
                 state.reflection_ports.extend(ports.map(|&port| (port, result.epoch)));
                 state.contributor_count = result.contributors.len();
-                state.listings.add_sources(result.epoch, &result.sources, window_start, &settings);
+                state.listings.add_sources(
+                    result.epoch,
+                    &result.sources,
+                    window_start,
+                    &policy.settings,
+                );
             }
         };
         self.gateway.host.run_blocking(add_sources).await;
@@ -237,18 +243,20 @@ impl BlocklistService {
         epoch: Epoch,
         previous: Vec<IpNet>,
     ) -> (Listings, Blocklist) {
-        let protected = self.compute_protected_set(&self.list_allowlist());
-        let (consortium, settings) = (self.gateway.get_consortium(), self.settings.clone());
+        let (consortium, policy) = (self.gateway.get_consortium(), self.get_policy());
+        let protected = self.compute_protected_set(&policy, &self.list_allowlist());
         let window_start = self.get_window_start(epoch);
         let build = move || {
+            let settings = &policy.settings;
             let unexpired = listings.list_unexpired(window_start, settings.min_members);
             let mut blocklist = Blocklist::from_listings(
                 unexpired,
                 previous.into_iter(),
                 &protected,
-                &settings,
+                settings,
                 |epoch| convert_to_timestamp(consortium.get_close_millis(epoch)),
             );
+            blocklist.set_origins(&policy.enrichment, &[]);
             blocklist.summary.epoch = Some(epoch);
             (listings, blocklist)
         };
@@ -299,20 +307,28 @@ impl BlocklistService {
         Ok(entry)
     }
 
-    pub fn list_protections(&self, allowlist: &[AllowlistEntry]) -> Vec<Protection> {
+    pub fn list_protections(
+        &self,
+        policy: &Policy,
+        allowlist: &[AllowlistEntry],
+    ) -> Vec<Protection> {
         // The ledger's head bounds the effect of a wall clock that is ahead.
         let epoch = self.gateway.get_current_epoch().min(self.gateway.ledger.get_head().next_epoch);
-        list_protections(
-            &self.member,
-            &self.gateway.get_consortium(),
-            epoch,
-            allowlist,
-            &self.root_zone,
-        )
+        let consortium = self.gateway.get_consortium();
+        let mut protections =
+            list_protections(&policy.member, &consortium, epoch, allowlist, &policy.root_zone);
+        for tag in &policy.settings.exclude_tags {
+            let (prefixes, reason) =
+                (policy.enrichment.get_tagged_prefixes(tag), ProtectionReason::ExcludedTag);
+            protections.extend(prefixes.iter().map(|&prefix| Protection { prefix, reason }));
+        }
+        protections
     }
 
-    fn compute_protected_set(&self, allowlist: &[AllowlistEntry]) -> PrefixSet {
-        PrefixSet::new(self.list_protections(allowlist).iter().map(|protection| protection.prefix))
+    fn compute_protected_set(&self, policy: &Policy, allowlist: &[AllowlistEntry]) -> PrefixSet {
+        PrefixSet::new(
+            self.list_protections(policy, allowlist).iter().map(|protection| protection.prefix),
+        )
     }
 
     async fn lock_state(&self) -> OwnedMutexGuard<State> {
@@ -338,19 +354,22 @@ impl BlocklistService {
     /// Applies the allowlist to the member's reports and to the blocklist.
     async fn publish_changes(&self, mut state: OwnedMutexGuard<State>) {
         state.allowlist_change_count = self.allowlist.get_change_count();
-        let allowlist = self.list_allowlist();
-        let mut policy = self.member.detection.clone();
-        policy.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
-        policy.allowlist.iter_mut().for_each(|prefix| *prefix = canonicalize_prefix(*prefix));
-        if let Err(error) = self.intake.update_policy(policy) {
+        let (allowlist, policy) = (self.list_allowlist(), self.get_policy());
+        let mut detection = policy.member.detection.clone();
+        detection.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
+        detection.allowlist.iter_mut().for_each(|prefix| *prefix = canonicalize_prefix(*prefix));
+        if let Err(error) = self.intake.update_policy(detection) {
             tracing::error!(%error, "cannot apply the allowlist to this member's reports");
         }
         state.configuration_version = self.gateway.get_consortium().get_latest().version;
-        let protected = self.compute_protected_set(&allowlist);
+        let protected = self.compute_protected_set(&policy, &allowlist);
         let (consortium, now) = (self.gateway.get_consortium(), self.gateway.get_time());
-        let (settings, previous) =
-            (self.settings.clone(), self.get_blocklist().unwrap_or_default());
+        let previous = self.get_blocklist().unwrap_or_default();
+        let has_same_origins =
+            state.applied_policy.as_ref().is_some_and(|old| old.enrichment == policy.enrichment);
+        let applied_policy = policy.clone();
         let build = move || {
+            let settings = &policy.settings;
             let get_time_after = |epoch, millis: u64| {
                 convert_to_timestamp(consortium.get_close_millis(epoch).saturating_add(millis))
             };
@@ -367,12 +386,14 @@ impl BlocklistService {
             let listings =
                 state.listings.list_unexpired(first_unexpired_epoch, settings.min_members);
             let mut blocklist =
-                Blocklist::from_listings(listings, current, &protected, &settings, |epoch| {
+                Blocklist::from_listings(listings, current, &protected, settings, |epoch| {
                     get_time_after(epoch, 0)
                 });
             let ports =
                 state.reflection_ports.iter().filter(|(_, epoch)| **epoch >= first_unexpired_epoch);
             blocklist.summary.reflection_ports = ports.map(|(&port, _)| port).collect();
+            let known = if has_same_origins { &previous.entries[..] } else { &[] };
+            blocklist.set_origins(&policy.enrichment, known);
             blocklist.date_modifications(&previous, now);
             let epoch = state.newest_published_epoch;
             let overdue_time =
@@ -401,7 +422,8 @@ impl BlocklistService {
             blocklist.entries.iter().for_each(|entry| action_counts[entry.action as usize] += 1);
             (state, blocklist, action_counts, first_unexpired_epoch.min(end_epoch)..end_epoch)
         };
-        let (state, blocklist, action_counts, epochs) = self.gateway.host.run_blocking(build).await;
+        let (mut state, blocklist, action_counts, epochs) =
+            self.gateway.host.run_blocking(build).await;
         // An unknown list empties the outputs. So it is not the first one, unless the groups confirm
         // it, the entries in the outputs have expired, or one of them may have to be removed.
         let is_servable = match state.readiness {
@@ -421,6 +443,7 @@ impl BlocklistService {
             self.omitted_gauge.set(blocklist.summary.omitted_count as i64);
             self.stale_gauge.set(blocklist.summary.stale.into());
             let (blocklist, readiness) = (Arc::new(blocklist), state.readiness);
+            state.applied_policy = Some(applied_policy);
             self.current.send_replace(Some(BlocklistVersion { blocklist, readiness, epochs }));
         }
     }

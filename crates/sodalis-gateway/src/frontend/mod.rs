@@ -114,8 +114,9 @@ impl Frontend {
     /// Follows the ledger and updates all that depends on it, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>) -> Infallible {
         // Each task has one blocking job at a time, so those that wait for a disk stop no other.
-        let thread_count =
-            BLOCKING_TASK_COUNT + self.webhooks.len() + self.blocklist.settings.outputs.len();
+        let thread_count = BLOCKING_TASK_COUNT
+            + self.webhooks.len()
+            + self.blocklist.get_policy().settings.outputs.len();
         let run_all = async move {
             let webhooks = self.webhooks.iter().map(|webhook| webhook.deliver_events(&self));
             tokio::select! {

@@ -41,7 +41,8 @@ impl<'a> PastLists<'a> {
         while let entry = cursor.wait_for_next().await
             && entry.epoch < first_missed_epoch
         {
-            let load = || gateway.load_sources(&entry, service.settings.include_prefixes);
+            let load =
+                || gateway.load_sources(&entry, service.get_policy().settings.include_prefixes);
             if let Some(result) = frontend.wait_for_result("the event log", load, pending()).await {
                 lists.add_result(result).await;
             }
@@ -67,11 +68,10 @@ impl<'a> PastLists<'a> {
 
     async fn add_result(&mut self, result: Arc<EpochResult>) {
         let service = &self.frontend.blocklist;
-        let (settings, window_start) =
-            (service.settings.clone(), service.get_window_start(result.epoch));
+        let (policy, window_start) = (service.get_policy(), service.get_window_start(result.epoch));
         let mut listings = std::mem::take(&mut self.listings);
         let add_sources = move || {
-            listings.add_sources(result.epoch, &result.sources, window_start, &settings);
+            listings.add_sources(result.epoch, &result.sources, window_start, &policy.settings);
             listings
         };
         self.listings = self.frontend.gateway.host.run_blocking(add_sources).await;

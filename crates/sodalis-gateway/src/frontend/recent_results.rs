@@ -41,8 +41,10 @@ impl Frontend {
             if let Some(skipped) = entry.epoch.get_previous().filter(|&epoch| epoch >= next_epoch) {
                 self.blocklist.skip_epoch(skipped).await;
             }
-            let load =
-                || self.gateway.load_sources(&entry, self.blocklist.settings.include_prefixes);
+            let load = || {
+                self.gateway
+                    .load_sources(&entry, self.blocklist.get_policy().settings.include_prefixes)
+            };
             match self.wait_in_window("the blocklist", &entry, load).await {
                 Some(result) => self.blocklist.add_result(result).await,
                 None => self.blocklist.skip_epoch(entry.epoch).await,

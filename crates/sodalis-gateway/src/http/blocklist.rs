@@ -113,7 +113,7 @@ impl Api {
             blocklist: BlocklistIdentity(Arc::downgrade(&blocklist)),
             filter: filter.clone(),
             format,
-            second: (format == Format::Nftables).then_some(second),
+            second: format.has_timeouts().then_some(second),
         };
         let rendering = match self.renderings.in_use.find_value(&key) {
             Some(rendering) => rendering,
@@ -192,8 +192,9 @@ pub async fn search_entries(
 ) -> ApiResult<Json<EntryPage>> {
     let blocklist = api.load_known_blocklist().await?;
     let candidates = filter.select_range(&blocklist.entries, |entry| entry.prefix);
-    let (match_count, entries) =
-        page.select_page(candidates, &filter.policy, |entry| entry.evidence)?;
+    let (match_count, entries) = page.select_page(candidates, |entry| {
+        filter.policy.matches_entry(entry).then_some(entry.evidence)
+    })?;
     Ok(Json(EntryPage {
         page: Blocklist { summary: blocklist.summary.clone(), entries },
         match_count,

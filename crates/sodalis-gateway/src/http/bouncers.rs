@@ -117,8 +117,9 @@ impl Bouncers {
         {
             return;
         }
-        let (settings, now) = (&frontend.blocklist.settings, frontend.gateway.get_time());
-        match frontend.store.list_sent_bans(state == StoreState::CatchingUp, settings, now) {
+        let (policy, now) = (frontend.blocklist.get_policy(), frontend.gateway.get_time());
+        match frontend.store.list_sent_bans(state == StoreState::CatchingUp, &policy.settings, now)
+        {
             Ok(sent_bans) => {
                 self.log.correct_sent_bans(sent_bans, now);
                 (self.compared_state, self.responses) = (Some(state), Default::default());
@@ -170,7 +171,7 @@ impl Bouncers {
 /// Returns the list of a dry run. It has no bans whatever the results are, so it needs none.
 fn find_dry_run_list(api: &Api) -> Option<Arc<Blocklist>> {
     static EMPTY_LIST: LazyLock<Arc<Blocklist>> = LazyLock::new(Arc::default);
-    (!api.frontend.blocklist.settings.enforce).then(|| EMPTY_LIST.clone())
+    (!api.frontend.blocklist.get_policy().settings.enforce).then(|| EMPTY_LIST.clone())
 }
 
 pub async fn list_decisions(

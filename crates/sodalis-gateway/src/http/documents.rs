@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sodalis_blocklist::Enrichment;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult};
 use zstd::bulk::Compressor;
@@ -30,7 +31,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 #[derive(Clone, PartialEq)]
 pub enum DocumentFormat {
     Json,
-    SourcesCsv(Filter),
+    SourcesCsv(Box<Filter>, Arc<Enrichment>),
 }
 
 type DocumentKey = (Epoch, DocumentFormat);
@@ -109,7 +110,9 @@ impl DocumentFormat {
         let mut writer = DocumentWriter::new(max_plain_bytes)?;
         match self {
             Self::Json => serde_json::to_writer(&mut writer, result)?,
-            Self::SourcesCsv(filter) => write_sources_csv(&mut writer, result, filter)?,
+            Self::SourcesCsv(filter, enrichment) => {
+                write_sources_csv(&mut writer, result, filter, enrichment)?
+            }
         }
         writer.finish_document()
     }

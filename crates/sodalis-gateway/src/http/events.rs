@@ -6,7 +6,6 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use jiff::Timestamp;
-use jiff::civil::Date;
 use serde::Deserialize;
 use sodalis_history::{EventBatch, EventCursor, EventId};
 use tokio::time::timeout;
@@ -14,6 +13,7 @@ use tokio::time::timeout;
 use super::Api;
 use super::blocklist::LOAD_TIMEOUT;
 use super::error::{ApiError, ApiResult};
+use super::search::parse_time_parameter;
 use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
 use crate::Frontend;
 use crate::clock::convert_to_timestamp;
@@ -38,7 +38,7 @@ impl EventReader {
         let feed = &frontend.events;
         let consortium = frontend.gateway.get_consortium();
         let genesis_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
-        let since = query.since.as_deref().map(parse_time).transpose()?;
+        let since = parse_time_parameter("since", query.since.as_deref(), &frontend.gateway)?;
         let since = since
             .filter(|&time| query.after.is_none() && time >= convert_to_timestamp(genesis_millis));
         if !feed.is_current() {
@@ -87,24 +87,6 @@ fn describe_gap(position: String) -> ApiError {
          and read from after=0"
     );
     ApiError(StatusCode::GONE, cause)
-}
-
-/// Parses an RFC 3339 time, a UTC date, or Unix seconds.
-fn parse_time(text: &str) -> ApiResult<Timestamp> {
-    let parse_date = || Date::strptime("%F", text).ok()?.to_zoned(jiff::tz::TimeZone::UTC).ok();
-    // A query string turns the unescaped `+` of an offset into a space.
-    let parse_offset =
-        || text.rsplit_once(' ').and_then(|(time, offset)| format!("{time}+{offset}").parse().ok());
-    (text.parse().ok())
-        .or_else(parse_offset)
-        .or_else(|| Some(parse_date()?.timestamp()))
-        .or_else(|| Timestamp::from_second(text.parse().ok()?).ok())
-        .ok_or_else(|| {
-            ApiError::from_invalid_request(format!(
-                "since is {text:?}, expected a time with an offset such as 2027-01-15T08:00:00Z, \
-                 a date, or Unix seconds"
-            ))
-        })
 }
 
 pub async fn list_events(

@@ -9,7 +9,8 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{
-    AllowlistEntry, BlocklistEntry, BlocklistSummary, OutputSettings, Protection, parse_prefix,
+    AllowlistEntry, BlocklistEntry, BlocklistSummary, Origin, OutputSettings, Protection,
+    parse_prefix,
 };
 use sodalis_history::AddressHistory;
 use sodalis_protocol::{Digest, Epoch, GroupId};
@@ -40,6 +41,9 @@ pub struct Explanation {
     pub address: IpAddr,
     /// The /32 or /64 of `address`, or the requested prefix if that is shorter.
     pub host: IpNet,
+    /// Of `host`; absent without an `[enrichment]` table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
     pub searched_epoch_count: usize,
     /// The searched epochs that released the /24 or /48 of `address`.
     pub releases: Vec<Release>,
@@ -133,6 +137,7 @@ pub async fn explain_prefix(
     Ok(Json(Explanation {
         address,
         host: history.prefix,
+        origin: frontend.blocklist.get_policy().enrichment.create_lookup()(history.prefix).cloned(),
         searched_epoch_count,
         releases,
         own_evidence: collect_own_evidence(frontend, address).await,
@@ -208,11 +213,11 @@ async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEviden
 }
 
 async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
-    let service = &frontend.blocklist;
+    let (service, policy) = (&frontend.blocklist, frontend.blocklist.get_policy());
     let overlaps_host = |prefix: IpNet| prefix.contains(&host) || host.contains(&prefix);
     let mut allowlist = service.list_allowlist();
     allowlist.retain(|entry| overlaps_host(entry.prefix));
-    let mut protections = service.list_protections(&allowlist);
+    let mut protections = service.list_protections(&policy, &allowlist);
     protections.retain(|protection| overlaps_host(protection.prefix));
     let blocklist = service.get_blocklist();
     let entries = blocklist.as_ref().map_or(&[][..], |blocklist| blocklist.find_overlapping(host));
@@ -222,7 +227,7 @@ async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
             selected.summary.enforce && !selected.find_overlapping(host).is_empty()
         })
     };
-    let enforcing_outputs = service.settings.outputs.iter().filter(is_enforcing);
+    let enforcing_outputs = policy.settings.outputs.iter().filter(is_enforcing);
     AppliedPolicy {
         enforcing_outputs: enforcing_outputs.map(|output| output.path.clone()).collect(),
         entry_count: entries.len(),
@@ -231,8 +236,8 @@ async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
         blocklist: blocklist.map(|blocklist| blocklist.summary.clone()),
         protections,
         allowlist,
-        include_prefixes: service.settings.include_prefixes,
-        min_members: service.settings.min_members,
-        expiry_seconds: service.settings.expiry_seconds,
+        include_prefixes: policy.settings.include_prefixes,
+        min_members: policy.settings.min_members,
+        expiry_seconds: policy.settings.expiry_seconds,
     }
 }

@@ -54,6 +54,12 @@ paths:
         - $ref: "#/components/parameters/vector"
         - $ref: "#/components/parameters/action"
         - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/asn"
+        - $ref: "#/components/parameters/country"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/excludeAsn"
+        - $ref: "#/components/parameters/excludeCountry"
+        - $ref: "#/components/parameters/excludeTag"
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/pageLimit"
@@ -85,6 +91,12 @@ paths:
         - $ref: "#/components/parameters/vector"
         - $ref: "#/components/parameters/action"
         - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/asn"
+        - $ref: "#/components/parameters/country"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/excludeAsn"
+        - $ref: "#/components/parameters/excludeCountry"
+        - $ref: "#/components/parameters/excludeTag"
       responses:
         "200": { description: One row a source., content: { text/csv: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/error" }
@@ -197,7 +209,7 @@ paths:
       parameters:
         - name: format
           in: query
-          schema: { enum: [json, csv, misp, text, nftables, bird, flowspec], default: json }
+          schema: { enum: [json, csv, misp, text, nftables, bird, flowspec, routeros], default: json }
         - { name: max_entries, in: query, schema: { type: integer, minimum: 1 } }
         - name: enforce
           in: query
@@ -209,6 +221,12 @@ paths:
         - $ref: "#/components/parameters/vector"
         - $ref: "#/components/parameters/action"
         - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/asn"
+        - $ref: "#/components/parameters/country"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/excludeAsn"
+        - $ref: "#/components/parameters/excludeCountry"
+        - $ref: "#/components/parameters/excludeTag"
       responses:
         "200":
           description: The blocklist.
@@ -245,6 +263,12 @@ paths:
         - $ref: "#/components/parameters/vector"
         - $ref: "#/components/parameters/action"
         - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/asn"
+        - $ref: "#/components/parameters/country"
+        - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/excludeAsn"
+        - $ref: "#/components/parameters/excludeCountry"
+        - $ref: "#/components/parameters/excludeTag"
         - $ref: "#/components/parameters/order"
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/pageLimit"
@@ -478,7 +502,7 @@ components:
     since:
       name: since
       in: query
-      description: An RFC 3339 time, a UTC date, or Unix seconds. `after` takes precedence.
+      description: An RFC 3339 time, a UTC date, Unix seconds, or an age such as `7d`. `after` takes precedence.
       schema: { type: string }
     address:
       name: address
@@ -487,6 +511,12 @@ components:
       description: An address, or a prefix up to an IPv4 /8 or an IPv6 /16.
       schema: { type: string }
       example: 203.0.113.7
+    asn: { name: asn, in: query, description: Needs `enrichment.databases`., schema: { type: string }, example: AS64500 }
+    country: { name: country, in: query, description: Needs `enrichment.databases`., schema: { type: string }, example: NL }
+    tag: { name: tag, in: query, description: A name in `enrichment.tags`., schema: { type: string } }
+    excludeAsn: { name: exclude_asn, in: query, schema: { type: string } }
+    excludeCountry: { name: exclude_country, in: query, schema: { type: string } }
+    excludeTag: { name: exclude_tag, in: query, schema: { type: string } }
     search:
       name: search
       in: query
@@ -646,8 +676,17 @@ components:
           description: The UDP source ports of the reflected floods in the unexpired results.
           type: array
           items: { type: integer }
+    Origin:
+      type: object
+      description: From the member's own files. The fields are absent without an `[enrichment]` table.
+      properties:
+        asn: { type: [integer, "null"] }
+        as_name: { type: [string, "null"], description: Text from the database; escape it. }
+        country: { type: [string, "null"], description: ISO 3166-1 alpha-2. }
+        tags: { $ref: "#/components/schemas/Strings" }
     BlocklistEntry:
       type: object
+      allOf: [{ $ref: "#/components/schemas/Origin" }]
       required: [prefix, action, expires, spoofable, reflector]
       properties:
         prefix: { type: string }

@@ -6,18 +6,35 @@ use std::net::IpAddr;
 use axum::extract::{FromRequestParts, Request};
 use axum::http::request::Parts;
 use ipnet::IpNet;
+use jiff::Timestamp;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
-use sodalis_blocklist::{Action, Evidence, OutputPolicy, canonicalize_prefix, find_overlapping};
+use sodalis_blocklist::{
+    Action, Asn, Country, Evidence, OutputPolicy, canonicalize_prefix, find_overlapping,
+};
 use sodalis_sketch::{Kind, Service, Vector};
 
+use super::Api;
 use super::error::{ApiError, ApiResult};
+use crate::Gateway;
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
 const MAX_PAGE_LENGTH: usize = 1000;
 /// The fields of [`FilterQuery`].
-const FILTER_PARAMETERS: [&str; 6] =
-    ["search", "kind", "service", "vector", "action", "min_members"];
+const FILTER_PARAMETERS: [&str; 12] = [
+    "search",
+    "kind",
+    "service",
+    "vector",
+    "action",
+    "min_members",
+    "asn",
+    "country",
+    "tag",
+    "exclude_asn",
+    "exclude_country",
+    "exclude_tag",
+];
 
 /// A query string that has the parameters of a [`Filter`], and those of `T`.
 pub struct FilteredQuery<T>(pub Filter, pub T);
@@ -38,6 +55,12 @@ struct FilterQuery {
     vector: Option<Vector>,
     action: Option<Action>,
     min_members: u16,
+    asn: Option<Asn>,
+    country: Option<Country>,
+    tag: Option<String>,
+    exclude_asn: Option<Asn>,
+    exclude_country: Option<Country>,
+    exclude_tag: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -57,10 +80,10 @@ enum Order {
     Weight,
 }
 
-impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T> {
+impl<T: DeserializeOwned> FromRequestParts<Api> for FilteredQuery<T> {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> ApiResult<Self> {
         fn parse_pairs<T: DeserializeOwned>(pairs: Vec<&str>) -> ApiResult<T> {
             serde_urlencoded::from_str(&pairs.join("&")).map_err(ApiError::from_invalid_request)
         }
@@ -76,10 +99,27 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T> {
             kinds: Vec::from_iter(query.kind),
             vectors: Vec::from_iter(query.vector),
             services: Vec::from_iter(query.service),
+            asns: Vec::from_iter(query.asn),
+            countries: Vec::from_iter(query.country),
+            tags: Vec::from_iter(query.tag),
+            exclude_asns: Vec::from_iter(query.exclude_asn),
+            exclude_countries: Vec::from_iter(query.exclude_country),
+            exclude_tags: Vec::from_iter(query.exclude_tag),
             ..OutputPolicy::default()
         };
+        (policy.check_enrichment(&api.frontend.blocklist.get_policy().enrichment.settings))
+            .map_err(ApiError::from_invalid_request)?;
         Ok(Self(Filter { range: query.search, policy }, parse_pairs(other_pairs)?))
     }
+}
+
+pub fn parse_time_parameter(
+    name: &str,
+    text: Option<&str>,
+    gateway: &Gateway,
+) -> ApiResult<Option<Timestamp>> {
+    let time = text.map(|text| sodalis_host::parse_time(text, gateway.get_time())).transpose();
+    time.map_err(|error| ApiError::from_invalid_request(format!("{name} is {error}")))
 }
 
 /// Middleware for a path without query parameters, so that none is silently ignored.
@@ -99,12 +139,12 @@ impl Filter {
 }
 
 impl PageQuery {
-    /// Returns the number of `items` that match `policy`, and the requested page of them.
+    /// Returns the number of matching `items`, and the requested page of them. `find_match` returns
+    /// the evidence of an item that matches.
     pub fn select_page<T: Clone>(
         &self,
         items: &[T],
-        policy: &OutputPolicy,
-        get_evidence: impl Fn(&T) -> Evidence,
+        mut find_match: impl FnMut(&T) -> Option<Evidence>,
     ) -> ApiResult<(usize, Vec<T>)> {
         let limit = self.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
         if limit > MAX_PAGE_LENGTH {
@@ -116,8 +156,8 @@ impl PageQuery {
             Order::Address => (Reverse((0, 0)), index),
             Order::Weight => (Reverse((evidence.min_members, evidence.min_packets)), index),
         };
-        let candidates = items.iter().map(get_evidence).enumerate();
-        let matches = candidates.filter(|(_, evidence)| policy.matches_evidence(evidence));
+        let candidates = items.iter().enumerate();
+        let matches = candidates.filter_map(|(index, item)| Some((index, find_match(item)?)));
         let mut keys: Vec<_> = matches.map(get_sort_key).collect();
         let (match_count, end) = (keys.len(), self.offset.saturating_add(limit));
         if end < match_count {

@@ -1,13 +1,12 @@
 //! `/v1/epochs/{epoch}/sources`: a page of one result's sources, or all matches as CSV.
 
 use std::io::{self, Write};
-use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use sodalis_blocklist::{Evidence, Format};
+use sodalis_blocklist::{Enrichment, Evidence, Format, Origin};
 use sodalis_protocol::Name;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_sketch::{Activity, Source};
@@ -18,7 +17,7 @@ use super::epochs::find_entry;
 use super::error::{ApiError, ApiResult};
 use super::search::{Filter, FilteredQuery, PageQuery};
 use super::streaming::stream_response;
-use crate::{EpochSummary, Gateway};
+use crate::EpochSummary;
 
 #[derive(Serialize)]
 pub struct SourcePage {
@@ -28,7 +27,15 @@ pub struct SourcePage {
     activity: Activity,
     source_count: usize,
     match_count: usize,
-    sources: Vec<Source>,
+    sources: Vec<SourceRow>,
+}
+
+#[derive(Serialize)]
+struct SourceRow {
+    #[serde(flatten)]
+    source: Source,
+    #[serde(flatten)]
+    origin: Option<&'static Origin>,
 }
 
 #[derive(Deserialize)]
@@ -36,15 +43,24 @@ pub struct SourcePage {
 pub struct ExportQuery {}
 
 pub async fn search_sources(
-    State(gateway): State<Arc<Gateway>>,
+    State(api): State<Api>,
     Path(selector): Path<String>,
     FilteredQuery(filter, page): FilteredQuery<PageQuery>,
 ) -> ApiResult<Json<SourcePage>> {
-    let entry = find_entry(&gateway, &selector).await?;
+    let (gateway, policy) = (&api.frontend.gateway, api.frontend.blocklist.get_policy());
+    let entry = find_entry(gateway, &selector).await?;
     let result = gateway.load_result(&entry).await?;
     let candidates = filter.select_range(&result.sources, |source| source.prefix);
-    let (match_count, sources) =
-        page.select_page(candidates, &filter.policy, |source| source.into())?;
+    let mut find_origin = policy.enrichment.create_lookup();
+    let has_origin_condition = filter.policy.has_origin_condition();
+    let (match_count, sources) = page.select_page(candidates, |source| {
+        Some(source.into()).filter(|evidence| {
+            filter.policy.matches_evidence(evidence)
+                && (!has_origin_condition
+                    || filter.policy.matches_origin(find_origin(source.prefix)))
+        })
+    })?;
+    let create_row = |source: Source| SourceRow { origin: find_origin(source.prefix), source };
     let consortium = gateway.get_consortium();
     let members = consortium.get_configuration(entry.epoch).members.keys();
     let manifest = entry.outcome.get_manifest();
@@ -56,7 +72,7 @@ pub async fn search_sources(
         activity: result.activity.clone(),
         source_count: result.sources.len(),
         match_count,
-        sources,
+        sources: sources.into_iter().map(create_row).collect(),
     }))
 }
 
@@ -71,7 +87,9 @@ pub async fn export_sources(
         let cause = format!("epoch {epoch} is {status}, so its sources are unknown");
         return Err(ApiError::from_missing_resource(cause));
     }
-    let document = api.load_document(&entry, DocumentFormat::SourcesCsv(filter)).await?;
+    let enrichment = api.frontend.blocklist.get_policy().enrichment.clone();
+    let document =
+        api.load_document(&entry, DocumentFormat::SourcesCsv(filter.into(), enrichment)).await?;
     Ok(stream_response(Format::Csv.get_content_type(), |body| async move {
         Ok(document.send_to_body(&body, "", "").await?)
     }))
@@ -81,14 +99,24 @@ pub fn write_sources_csv(
     output: &mut impl Write,
     result: &EpochResult,
     filter: &Filter,
+    enrichment: &Enrichment,
 ) -> io::Result<()> {
-    write!(output, "epoch,prefix,hosts,{}\r\n", Evidence::CSV_HEADER)?;
+    write!(output, "epoch,prefix,hosts,{}", Evidence::CSV_HEADER)?;
+    if enrichment.is_configured() {
+        write!(output, ",{}", Origin::CSV_HEADER)?;
+    }
+    write!(output, "\r\n")?;
+    let mut find_origin = enrichment.create_lookup();
     for source in filter.select_range(&result.sources, |source| source.prefix) {
         let evidence = Evidence::from(source);
-        if filter.policy.matches_evidence(&evidence) {
+        if filter.policy.matches_evidence(&evidence)
+            && let origin = find_origin(source.prefix)
+            && filter.policy.matches_origin(origin)
+        {
             let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
             write!(output, "{},{},{hosts},", result.epoch, source.prefix)?;
             evidence.write_csv_columns(output)?;
+            origin.map_or(Ok(()), |origin| origin.write_csv_columns(output))?;
             write!(output, "\r\n")?;
         }
     }

@@ -42,6 +42,9 @@ pub struct GatewayStatus {
     blocklist_outputs: Vec<OutputHealth>,
     blocklist_value: ListValue,
     blocklist_warning: Option<String>,
+    /// Whether `enrichment.databases` is set, and the names in `enrichment.tags`.
+    has_databases: bool,
+    tags: Vec<String>,
     webhooks: Vec<WebhookHealth>,
     retention: RetentionStatus,
     history_errors: Vec<String>,
@@ -54,6 +57,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
     let consortium = gateway.get_consortium();
     let configuration = consortium.get_configuration(gateway.get_current_epoch());
     let epochs = frontend.timeline.list_epochs();
+    let policy = frontend.blocklist.get_policy();
     let groups = gateway.get_group_health();
     let intake = frontend.intake.get_status();
     Json(GatewayStatus {
@@ -73,8 +77,10 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         blocklist_impact: frontend.blocklist.compute_impact(),
         blocklist_outputs: frontend.blocklist.list_output_health(),
         blocklist_value: *frontend.value_meter.value.lock(),
-        blocklist_warning: (frontend.blocklist.settings.check_member_bands(configuration))
+        blocklist_warning: (policy.settings.check_member_bands(configuration))
             .unwrap_or_else(|error| Some(error.to_string())),
+        has_databases: policy.enrichment.settings.has_databases(),
+        tags: policy.enrichment.settings.list_tags(),
         webhooks: frontend.webhooks.iter().map(|webhook| webhook.get_health()).collect(),
         retention: gateway.get_ledger().get_retention_status(),
         history_errors: frontend.storage_errors.lock().values().cloned().collect(),

@@ -11,6 +11,7 @@ use sodalis_aggregator::NodeConfig;
 use sodalis_collector::{CollectorConfig, CollectorSettings};
 use sodalis_detect::Detector;
 use sodalis_gateway::GatewayConfig;
+use sodalis_gateway::blocklist::Policy;
 use sodalis_gateway::http::ApiToken;
 use sodalis_ledger::read_keyring;
 use sodalis_protocol::{Configuration, Consortium, Epoch, GroupId, Keyring, Party};
@@ -63,7 +64,7 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
             let warning = config.blocklist.check_member_bands_at(&history, version.first_epoch)?;
             warning.inspect(|warning| eprintln!("warning: {warning}"));
         }
-        config.blocklist.read_root_zone()?;
+        Policy::read_files(&config)?;
         config.blocklist.check_root_zone().inspect(|warning| eprintln!("warning: {warning}"));
         ("gateway", connection)
     };

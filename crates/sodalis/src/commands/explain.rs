@@ -35,6 +35,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(());
     }
     print_policy(arguments.address, &explanation);
+    explanation.origin.as_ref().inspect(|origin| println!("  Origin: {origin}"));
     print_history(&explanation.history);
     let is_host =
         sodalis_sketch::Prefix::from_network(explanation.host).is_some_and(|p| p.level.is_host());

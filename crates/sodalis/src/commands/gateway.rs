@@ -10,7 +10,7 @@ pub struct Arguments {
     /// The gateway's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Empty a stopped gateway's text, bird and flowspec outputs, which have no expiry, and exit
+    /// Empty a stopped gateway's outputs whose entries cannot expire without it, and exit
     #[arg(long)]
     withdraw: bool,
 }

@@ -13,11 +13,11 @@ use crate::nftables::is_load_complete;
 use crate::requirements::find_program;
 use crate::support::*;
 
-const SCANNER: &str = "11.0.1.1";
-const REFLECTOR: &str = "11.0.2.1";
-const BYSTANDER: &str = "11.0.3.1";
+pub const SCANNER: &str = "11.0.1.1";
+pub const REFLECTOR: &str = "11.0.2.1";
+pub const BYSTANDER: &str = "11.0.3.1";
 
-fn publish_attackers(gateway: &TestGateway) {
+pub fn publish_attackers(gateway: &TestGateway) {
     gateway.publish_sources(vec![
         create_scanner(SCANNER),
         create_flooder(REFLECTOR, &[Vector::Ntp, Vector::Fragment, Vector::SynAck]),
@@ -27,13 +27,13 @@ fn publish_attackers(gateway: &TestGateway) {
 }
 
 /// Two namespaces that a veth pair joins.
-struct Link {
-    sender: Namespace,
-    receiver: Namespace,
+pub struct Link {
+    pub sender: Namespace,
+    pub receiver: Namespace,
 }
 
 impl Link {
-    fn create_namespaces() -> Option<Self> {
+    pub fn create_namespaces() -> Option<Self> {
         let (sender, receiver) = (Namespace::create_isolated()?, Namespace::create_isolated()?);
         sender.run_command(&format!(
             "ip link add wire type veth peer name wire netns {}",
@@ -50,7 +50,7 @@ impl Link {
     }
 
     /// Sends 20 datagrams of 1,000 bytes, and returns how many arrive before a bystander's.
-    fn count_delivered(&self, source: &str, port: u16) -> usize {
+    pub fn count_delivered(&self, source: &str, port: u16) -> usize {
         let socket = self.receiver.run_inside(|| UdpSocket::bind("11.0.0.1:0").unwrap());
         let destination = socket.local_addr().unwrap();
         self.sender.run_inside(|| {
@@ -189,7 +189,7 @@ fn flowspec_output_loads_with_any_number_of_reflection_ports() {
 }
 
 /// Starts a BIRD process with one BGP session to the other one, over loopback.
-fn start_bird(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Daemon {
+pub fn start_bird(namespace: &Namespace, directory: &Path, number: u16, prelude: &str) -> Daemon {
     let other = 3 - number;
     // The channels are those of the manual's example.
     let manual_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operating/blocklist.md");

@@ -43,7 +43,7 @@ pub const SAMPLING_INTERVAL: u16 = 10_000;
 /// The consortium time that a restart takes.
 const RESTART_MILLIS: u64 = 10;
 
-const BASE_CONFIG: &str = r#"
+pub const BASE_CONFIG: &str = r#"
 member = "m01"
 consortium = "consortium.toml"
 key_directory = "keys"

@@ -160,12 +160,7 @@ impl NftablesDifferences {
             write!(output, "{}", set_id.format_declaration(self.generation))?;
             let lookup =
                 format!("{}@{}", set_id.format_mask(), set_id.format_name(self.generation));
-            set_id.get_rule().write_rule(
-                output,
-                &lookup,
-                &self.header.summary,
-                context.settings,
-            )?;
+            set_id.get_rule().write_rule(output, &lookup, &self.header.summary, context)?;
         }
         Ok(())
     }

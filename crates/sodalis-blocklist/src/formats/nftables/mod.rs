@@ -26,7 +26,7 @@ const CHAIN_HOOK: &str = "type filter hook prerouting priority -450; policy acce
 pub fn write_script(
     output: &mut impl Write,
     blocklist: &Blocklist,
-    FormatContext { settings, now, .. }: FormatContext,
+    context @ FormatContext { now, .. }: FormatContext,
 ) -> io::Result<()> {
     write_header(output, blocklist)?;
     writeln!(output, "add table {TABLE}\nadd chain {TABLE} prerouting {{ {CHAIN_HOOK} }}")?;
@@ -41,7 +41,7 @@ pub fn write_script(
         let entries = blocklist.entries.iter().filter(|entry| rule.matches_entry(entry));
         let elements = entries.map(|entry| (entry.prefix, entry.expires));
         if write_additions(output, name, elements, now)? || rule.is_blocking() {
-            rule.write_rule(output, &format!("@{name}"), &blocklist.summary, settings)?;
+            rule.write_rule(output, &format!("@{name}"), &blocklist.summary, context)?;
         }
     }
     Ok(())

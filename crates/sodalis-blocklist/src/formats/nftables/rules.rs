@@ -8,7 +8,7 @@ use sodalis_sketch::Vector;
 
 use super::TABLE;
 use crate::formats::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports};
-use crate::{Action, BlocklistEntry, BlocklistSettings, BlocklistSummary};
+use crate::{Action, BlocklistEntry, BlocklistSummary, FormatContext};
 
 pub struct Rule {
     /// The name of its counter, and the start of the names of its sets.
@@ -62,14 +62,14 @@ impl Rule {
         output: &mut impl Write,
         set_lookup: &str,
         summary: &BlocklistSummary,
-        settings: &BlocklistSettings,
+        context: FormatContext,
     ) -> io::Result<()> {
         let (name, header) = (&self.name, if self.version == IpVersion::V4 { "ip" } else { "ip6" });
         writeln!(output, "add counter {TABLE} {name}")?;
         write!(output, "add rule {TABLE} prerouting {header} saddr {set_lookup}")?;
         if let Some((_, traffic)) = self.reflection {
             let (condition, rate) =
-                (self.format_condition(traffic, summary), settings.reflector_bytes_per_second);
+                (self.format_condition(traffic, summary), context.reflector_bytes_per_second);
             write!(output, " {condition} limit rate over {rate} bytes/second")?;
         }
         writeln!(output, " counter name {name}{}", if summary.enforce { " drop" } else { "" })

@@ -74,8 +74,7 @@ impl<'a> CompleteFile<'a> {
                     .is_ok_and(|index| old[index].1 == entry.action)
             })
         });
-        // The timeouts in an nftables file depend on the time.
-        if self.output.format != Format::Nftables
+        if !self.output.format.has_timeouts()
             && written.is_some_and(|old| old.len() == remaining.entries.len())
         {
             return Ok(());
@@ -91,13 +90,9 @@ impl<'a> CompleteFile<'a> {
     ) -> anyhow::Result<()> {
         let (format, path, suffix) =
             (self.output.format, self.output.path.clone(), suffix.to_vec());
-        let (gateway, settings) = (self.service.gateway.clone(), self.service.settings.clone());
+        let (gateway, policy) = (self.service.gateway.clone(), self.service.get_policy());
         let render_and_write = move || {
-            let context = FormatContext {
-                member: &gateway.member,
-                settings: &settings,
-                now: gateway.get_time(),
-            };
+            let context = FormatContext::new(&gateway.member, &policy.settings, gateway.get_time());
             let mut contents = format.render_file(&blocklist, context);
             let hash = format.hash_rules(&contents, &blocklist, context);
             contents.extend(suffix);

@@ -53,7 +53,8 @@ impl From<&OutputSettings> for OutputHealth {
 
 impl BlocklistService {
     pub async fn update_outputs(&self) -> Infallible {
-        let outputs = self.settings.outputs.iter().enumerate();
+        let policy = self.get_policy();
+        let outputs = policy.settings.outputs.iter().enumerate();
         join_all(outputs.map(|(index, output)| self.follow_blocklist(index, output))).await;
         std::future::pending().await
     }
@@ -69,10 +70,10 @@ impl BlocklistService {
         };
         let mut blocklist = match timeout(DRY_RUN_TIMEOUT, versions.wait_for_next()).await {
             Ok(blocklist) => blocklist,
-            Err(_) if output.policy.enforce.unwrap_or(self.settings.enforce) => {
+            Err(_) if output.policy.enforce.unwrap_or(self.get_policy().settings.enforce) => {
                 versions.wait_for_next().await
             }
-            Err(_) => Arc::new(create_unknown_list(&self.settings)),
+            Err(_) => Arc::new(create_unknown_list(&self.get_policy().settings)),
         };
         let record_result = |result: anyhow::Result<BlocklistSummary>| {
             failing_gauge.set(result.is_err().into());

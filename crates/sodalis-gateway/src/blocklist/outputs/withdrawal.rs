@@ -26,7 +26,7 @@ pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
     let paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
     sodalis_host::resolve_paths(config_path, paths);
     let settings = &config.blocklist;
-    let context = FormatContext { member: &config.member, settings, now: Timestamp::now() };
+    let context = FormatContext::new(&config.member, settings, Timestamp::now());
     let blocklist = create_unknown_list(settings);
     let withdraw_output = async |output: &OutputSettings| {
         let blocklist = output.policy.select_entries(&blocklist, &[]);

@@ -1,0 +1,28 @@
+//! The settings and files from which the blocklist follows, as one immutable version.
+
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use sodalis_blocklist::{BlocklistSettings, Enrichment};
+use sodalis_detect::MemberSettings;
+
+use crate::GatewayConfig;
+
+pub struct Policy {
+    pub settings: BlocklistSettings,
+    pub enrichment: Arc<Enrichment>,
+    pub(super) member: MemberSettings,
+    pub(super) root_zone: Vec<IpNet>,
+}
+
+impl Policy {
+    /// Reads the files that `config` names.
+    pub fn read_files(config: &GatewayConfig) -> anyhow::Result<Self> {
+        Ok(Self {
+            settings: config.blocklist.clone(),
+            enrichment: Arc::new(Enrichment::read_files(&config.enrichment)?),
+            member: config.get_member_settings(),
+            root_zone: config.blocklist.read_root_zone()?,
+        })
+    }
+}

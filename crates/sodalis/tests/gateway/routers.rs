@@ -1,0 +1,147 @@
+//! The router's side of the outputs: the manual's FRR example with the real FRR, and the RouterOS script.
+
+use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::sync::Arc;
+
+use sodalis_sketch::Vector;
+use tempfile::TempDir;
+
+use crate::enforcement::{BYSTANDER, Link, REFLECTOR, SCANNER, publish_attackers};
+use crate::requirements::find_program;
+use crate::support::*;
+
+/// Returns the first code block of a page in `docs/operating` that contains `marker`.
+fn read_example(page: &str, marker: &str) -> String {
+    let path = format!("{}/../../docs/operating/{page}", env!("CARGO_MANIFEST_DIR"));
+    let text = std::fs::read_to_string(path).unwrap();
+    let block = text.split("```").skip(1).step_by(2).find(|block| block.contains(marker)).unwrap();
+    block.split_once('\n').unwrap().1.to_owned()
+}
+
+#[test]
+fn frr_example_drops_the_packets_of_listed_sources() {
+    let programs = find_program("vtysh").and(find_program("bird")).and(find_program("nft"));
+    let Some(link) = programs.and_then(|_| Link::create_namespaces()) else { return };
+    let (router, directory) = (&link.receiver, Arc::new(TempDir::new().unwrap()));
+    let path = directory.path().display().to_string();
+    let outputs = ["bird", "flowspec"].map(|format| {
+        format!(
+            "[[blocklist.outputs]]\nformat = '{format}'\npath = '{format}.conf'\n\
+             command = ['birdc', '-s', '{path}/bird.ctl', 'configure']\n"
+        )
+    });
+    let settings = format!("blocklist.enforce = true\n{}", outputs.concat());
+    let gateway = TestGateway::start_in(directory.clone(), &settings);
+    publish_attackers(&gateway);
+    wait_until("both files have the entries", || {
+        let read_file = |name| std::fs::read_to_string(gateway.get_path(name)).unwrap_or_default();
+        ["bird.conf", "flowspec.conf"]
+            .iter()
+            .all(|it| read_file(it).contains(SCANNER))
+            .then_some(())
+    });
+    let bird_config = read_example("blocklist.md", "protocol bgp edge")
+        .replace("/run/sodalis-gateway", &path)
+        .replace("strict bind;", "strict bind; connect delay time 1; connect retry time 1;");
+    for (name, contents) in [
+        ("sodalis.conf", bird_config),
+        ("frr.conf", read_example("router-filters.md", "route-map SODALIS4 permit")),
+        ("urpf.nft", read_example("router-filters.md", "table inet urpf").replace("eth0", "wire")),
+        ("vtysh.conf", String::new()),
+    ] {
+        std::fs::write(gateway.get_path(name), contents).unwrap();
+    }
+    router.run_command("ip address add 10.0.0.1/24 dev wire");
+    router.run_command("ip address add 2a00::1/16 dev wire nodad");
+    router.run_command(&format!("nft -f {path}/urpf.nft"));
+    link.sender.run_command("ip address add 10.0.0.2/24 dev wire");
+    for address in ["2a00:1::1", "2a00:3::1"] {
+        link.sender.run_command(&format!("ip address add {address}/16 dev wire nodad"));
+    }
+    assert_eq!(link.count_delivered(SCANNER, 4000), 20);
+
+    // FRR's daemons run as their own user.
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o777)).unwrap();
+    let _daemons = ["zebra", "staticd", "bgpd"].map(|name| {
+        let options =
+            format!("-f /dev/null -P 0 --vty_socket {path} -z {path}/zserv -i {path}/{name}.pid");
+        let mut command = Command::new(format!("/usr/lib/frr/{name}"));
+        let daemon = router.run_inside(|| Daemon::spawn_command(command.args(options.split(' '))));
+        let socket_path = gateway.get_path(&format!("{name}.vty"));
+        wait_until("the daemon listens", || socket_path.exists().then_some(()));
+        daemon
+    });
+    let run_vtysh = |option: &str, value: &str| {
+        let arguments = ["--vty_socket", &path, "--config_dir", &path, option, value];
+        capture_output(Command::new("vtysh").args(arguments)).unwrap()
+    };
+    run_vtysh("-f", &format!("{path}/frr.conf"));
+    let options = format!("-f -c {path}/sodalis.conf -s {path}/bird.ctl");
+    let _bird = (link.sender)
+        .run_inside(|| Daemon::spawn_command(Command::new("bird").args(options.split(' '))));
+    let wait_for_route = |family: &str, prefix: &str, is_expected: bool| {
+        wait_until(&format!("the presence of the route to {prefix} is {is_expected}"), || {
+            let routes = router.run_command(&format!("ip {family} route show type blackhole"));
+            (routes.contains(prefix) == is_expected).then_some(())
+        })
+    };
+    wait_for_route("-4", SCANNER, true);
+    wait_for_route("-6", "2a00:1::/64", true);
+    assert_eq!(link.count_delivered(SCANNER, 4000), 0);
+    assert_eq!(link.count_delivered(REFLECTOR, 4000), 20);
+    assert_eq!(link.count_delivered(BYSTANDER, 4000), 20);
+    let socket = router.run_inside(|| UdpSocket::bind("[2a00::1]:4000").unwrap());
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    // The first datagram resolves the neighbor, so that only the rule can drop the second.
+    for (source, is_delivered) in [("2a00:3::1", true), ("2a00:1::1", false), ("2a00:3::1", true)] {
+        let sender = link.sender.run_inside(|| UdpSocket::bind((source, 0)).unwrap());
+        sender.send_to(&[0], "[2a00::1]:4000").unwrap();
+        if is_delivered {
+            assert_eq!(socket.recv_from(&mut [0]).unwrap().1.ip().to_string(), source);
+        }
+    }
+    for (family, expected) in [("ipv4", "Source Address 11.0.2.1/32"), ("ipv6", "2a00:2::/64")] {
+        wait_until("FRR lists the FlowSpec rule", || {
+            let rules = run_vtysh("-c", &format!("show bgp {family} flowspec detail"));
+            (rules.contains(expected) && rules.contains("FS:rate 1250000")).then_some(())
+        });
+    }
+
+    gateway.run_command(&format!("allowlist add {SCANNER} --reason customer")).unwrap();
+    wait_for_route("-4", SCANNER, false);
+    assert_eq!(link.count_delivered(SCANNER, 4000), 20);
+}
+
+#[test]
+fn routeros_script_refills_both_address_lists_with_the_blocked_entries() {
+    let gateway = TestGateway::start_gateway("");
+    let epoch = gateway.publish_sources(vec![
+        create_scanner("11.0.1.1"),
+        create_flooder("11.0.2.1", &[Vector::Ntp]),
+        create_scanner("2a00:1::1"),
+    ]);
+    gateway.set_time(epoch, 20);
+    for (is_enforced, list) in [(true, "sodalis"), (false, "sodalis-dry-run")] {
+        let script =
+            gateway.fetch_text(&format!("/v1/blocklist?format=routeros&enforce={is_enforced}"));
+        let mut commands = Vec::new();
+        for line in script.lines().filter(|line| !line.starts_with('#')) {
+            let (command, timeout) = line.split_once(" timeout=").unwrap_or((line, "580s"));
+            let seconds: u64 = timeout.strip_suffix('s').unwrap().parse().unwrap();
+            assert!((580 - TIMEOUT.as_secs()..=580).contains(&seconds), "{line}");
+            commands.push(command);
+        }
+        let removals = ["sodalis-dry-run", "sodalis"].map(|list| {
+            format!(":foreach id in=[find where list=\"{list}\"] do={{ :do {{ remove $id }} on-error={{}} }}\n")
+        });
+        let expected = format!(
+            "/ip firewall address-list\n{0}add list={list} address=11.0.1.1\n\
+             /ipv6 firewall address-list\n{0}add list={list} address=2a00:1::/64",
+            removals.concat()
+        );
+        assert_eq!(commands.join("\n"), expected);
+    }
+    assert_eq!(gateway.fetch_response("/v1/blocklist?format=routeros&action=rate_limit").0, 400);
+}
