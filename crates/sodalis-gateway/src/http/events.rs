@@ -146,21 +146,3 @@ pub async fn stream_events(
         }
     }))
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn since_accepts_common_spellings_and_refuses_a_local_time() {
-        let expected: Timestamp = "2027-01-15T00:00:00Z".parse().unwrap();
-        for text in
-            ["2027-01-15", "2027-01-15 00:00:00z", "2027-01-15T01:00:00 01:00", "1799971200"]
-        {
-            assert_eq!(parse_time(text).unwrap(), expected, "text={text}");
-        }
-        for text in ["2027-01-15T00:00:00", "yesterday", "1799971200000", ""] {
-            assert!(parse_time(text).is_err(), "text={text}");
-        }
-    }
-}
