@@ -91,6 +91,21 @@ impl Evidence {
         }
     }
 
+    /// Returns the evidence of the other rules than that for slow scans, unless there is only that.
+    pub(crate) fn remove_slow_scan(self) -> Option<Self> {
+        if !self.kinds.contains_flag(Kind::SlowScan) {
+            return Some(self);
+        }
+        let kinds = FlagSet::from_iter(self.kinds.iter_flags().filter(|&it| it != Kind::SlowScan));
+        (!kinds.is_empty()).then_some(Self { kinds, ..self })
+    }
+
+    /// Returns the evidence of the rule for slow scans, if there is any.
+    pub(crate) fn select_slow_scan(self) -> Option<Self> {
+        let (kinds, vectors) = (FlagSet::from_iter([Kind::SlowScan]), FlagSet::default());
+        self.kinds.contains_flag(Kind::SlowScan).then_some(Self { kinds, vectors, ..self })
+    }
+
     /// Returns each host of `source` with its own evidence. In a result of format version 1, which
     /// has no roles, that is the evidence of the whole source.
     pub fn list_hosts(source: &Source) -> impl Iterator<Item = (IpNet, Self)> {

@@ -1,12 +1,13 @@
 //! The sources that recent results released, before the member's allowlists and limits apply.
 //!
 //! Evidence is kept with the last epoch that stated it, and expires with that epoch. So a listing
-//! depends only on the unexpired results, and a restarted gateway computes the same one.
+//! depends only on the unexpired results, and a restarted gateway computes the same one. A slow
+//! scanner can be released only once in each slow scan window, so its evidence expires that much later.
 
 use ipnet::IpNet;
 use jiff::Timestamp;
 use sodalis_protocol::Epoch;
-use sodalis_sketch::Source;
+use sodalis_sketch::{Kind, Source};
 
 use crate::ranking::retain_strongest;
 use crate::{BlocklistSettings, Evidence, insert_sorted, join_sorted};
@@ -21,6 +22,8 @@ pub struct Listing {
     /// The epoch since which `prefix` has been listed without interruption.
     pub first_epoch: Epoch,
     pub last_epoch: Epoch,
+    /// The epochs from `last_epoch` to the next turn of a slow scanner, or else 0.
+    pub held_epoch_count: u32,
     pub evidence: Evidence,
 }
 
@@ -34,6 +37,11 @@ pub struct StoredEntry {
 }
 
 impl Listing {
+    /// Returns the epoch from whose close `expiry_seconds` count.
+    pub fn get_expiring_epoch(&self) -> Epoch {
+        self.last_epoch + self.held_epoch_count.into()
+    }
+
     /// Merges observations of one prefix, oldest first. All add their evidence, but one below
     /// `min_members` does not extend the listing.
     fn merge_observations(group: impl Iterator<Item = Self>, min_members: u16) -> Option<Self> {
@@ -41,7 +49,12 @@ impl Listing {
             let is_extension = newer.evidence.min_members >= min_members
                 || older.evidence.min_members < min_members;
             let evidence = older.evidence.merge_with(newer.evidence);
-            Self { evidence, ..if is_extension { newer } else { older } }
+            let (kept, other) = if is_extension { (newer, older) } else { (older, newer) };
+            let held_epoch_count = match other.evidence.min_members >= min_members {
+                true => other.get_expiring_epoch().0.saturating_sub(kept.last_epoch.0) as u32,
+                false => 0,
+            };
+            Self { evidence, held_epoch_count: held_epoch_count.max(kept.held_epoch_count), ..kept }
         })
     }
 }
@@ -55,30 +68,54 @@ pub struct Listings {
 
 impl Listings {
     /// Adds the `sources` of a published `epoch`, which follows all earlier ones, and forgets the
-    /// epochs before `first_unexpired_epoch`.
+    /// epochs before `first_unexpired_epoch`. `slow_epoch_count` is the length of its slow scan window.
     pub fn add_sources(
         &mut self,
         epoch: Epoch,
         sources: &[Source],
+        first_unexpired_epoch: Epoch,
+        slow_epoch_count: u32,
+        settings: &BlocklistSettings,
+    ) {
+        let create_listing = |(prefix, evidence), held_epoch_count| {
+            Listing { prefix, first_epoch: epoch, last_epoch: epoch, held_epoch_count, evidence }
+        };
+        let get_whole = |source: &Source| {
+            settings.include_prefixes.then(|| (source.prefix, Evidence::from(source)))
+        };
+        let all = sources.iter().flat_map(|it| get_whole(it).into_iter().chain(Evidence::list_hosts(it)));
+        let ordinary = all.filter_map(|(prefix, it)| Some((prefix, it.remove_slow_scan()?)));
+        self.add_observations(ordinary.map(|it| create_listing(it, 0)), first_unexpired_epoch, settings);
+
+        let marked = sources.iter().filter(|source| source.kinds.contains_flag(Kind::SlowScan));
+        let all = marked.flat_map(|it| get_whole(it).into_iter().chain(Evidence::list_hosts(it)));
+        let mut slow = all.filter_map(|(prefix, it)| Some((prefix, it.select_slow_scan()?))).peekable();
+        if slow.peek().is_some() {
+            let listings = slow.map(|it| create_listing(it, slow_epoch_count));
+            self.add_observations(listings, first_unexpired_epoch, settings);
+        }
+    }
+
+    /// Adds `listings` of one epoch, which are in ascending order of prefix.
+    fn add_observations(
+        &mut self,
+        listings: impl Iterator<Item = Listing>,
         first_unexpired_epoch: Epoch,
         settings: &BlocklistSettings,
     ) {
         let (observations, mut additions, mut index) = (&mut self.observations, Vec::new(), 0);
         // Memory is reserved only for new observations, since most replace an implied one.
         let mut implied_indexes = Vec::new();
-        for source in sources {
-            let whole = settings.include_prefixes.then(|| (source.prefix, Evidence::from(source)));
-            for (prefix, evidence) in whole.into_iter().chain(Evidence::list_hosts(source)) {
-                let mut new = Listing { prefix, first_epoch: epoch, last_epoch: epoch, evidence };
+        for mut new @ Listing { prefix, evidence, .. } in listings {
                 index += observations[index..].iter().take_while(|old| old.prefix < prefix).count();
                 let start_index = index;
                 while let Some(old) = observations.get(index).filter(|old| old.prefix == prefix) {
-                    if old.last_epoch >= first_unexpired_epoch
+                    if old.get_expiring_epoch() >= first_unexpired_epoch
                         && old.evidence.min_members >= settings.min_members
                     {
                         new.first_epoch = old.first_epoch;
                     }
-                    if evidence.merge_with(old.evidence) == evidence {
+                    if evidence.merge_with(old.evidence) == evidence && old.get_expiring_epoch() <= new.get_expiring_epoch() {
                         implied_indexes.push(index);
                     }
                     index += 1;
@@ -87,13 +124,12 @@ impl Listings {
                     Some(last_index) => observations[last_index] = new,
                     None => additions.push(new),
                 }
-            }
         }
         let (mut implied_indexes, mut indexes) = (implied_indexes.into_iter().peekable(), 0..);
         observations.retain(|old| {
             let index = indexes.next();
             implied_indexes.next_if(|&implied| Some(implied) == index).is_none()
-                && old.last_epoch >= first_unexpired_epoch
+                && old.get_expiring_epoch() >= first_unexpired_epoch
         });
         insert_sorted(observations, additions, |listing| listing.prefix);
         if observations.len() > MAX_OBSERVATION_COUNT {
@@ -126,14 +162,14 @@ impl Listings {
     ) -> impl Iterator<Item = Listing> {
         let groups = self.observations.chunk_by(|first, second| first.prefix == second.prefix);
         groups.filter_map(move |group| {
-            let unexpired = group.iter().filter(|listing| listing.last_epoch >= first_epoch);
+            let unexpired = group.iter().filter(|listing| listing.get_expiring_epoch() >= first_epoch);
             Listing::merge_observations(unexpired.copied(), min_members)
         })
     }
 
     /// Returns the first epoch from `first_epoch` on whose expiry removes evidence.
     pub fn find_next_expiring_epoch(&self, first_epoch: Epoch) -> Option<Epoch> {
-        let epochs = self.observations.iter().map(|listing| listing.last_epoch);
+        let epochs = self.observations.iter().map(Listing::get_expiring_epoch);
         epochs.filter(|&epoch| epoch >= first_epoch).min()
     }
 
@@ -164,13 +200,14 @@ mod tests {
     use super::*;
 
     const WINDOW_EPOCH_COUNT: u64 = 4;
+    const SLOW_EPOCH_COUNT: u32 = 3;
 
     fn list_after_epochs(results: &[Vec<Source>], start_index: usize) -> Vec<(IpNet, Evidence)> {
         let settings = BlocklistSettings { include_prefixes: true, ..Default::default() };
         let (mut listings, mut first_epoch) = (Listings::default(), Epoch(0));
         for (sources, epoch) in results.iter().zip(0u64..).skip(start_index) {
             first_epoch = Epoch((epoch + 1).saturating_sub(WINDOW_EPOCH_COUNT));
-            listings.add_sources(Epoch(epoch), sources, first_epoch, &settings);
+            listings.add_sources(Epoch(epoch), sources, first_epoch, SLOW_EPOCH_COUNT, &settings);
         }
         // The clock has expired one more epoch.
         listings.list_unexpired(first_epoch + 1, 3).map(|l| (l.prefix, l.evidence)).collect()
@@ -182,11 +219,21 @@ mod tests {
             let create_source = |(source, index): (Option<(u128, u128, u8)>, u8)| {
                 let (bits, mask, host) = source?;
                 let prefix = IpNet::new_assert([11, 0, index, 0].into(), 24);
-                let hosts = vec![IpNet::new_assert([11, 0, index, host % 2].into(), 32)];
-                Some(Source::new(prefix, 3, Attributes::from_bits(bits & mask)).with_hosts(hosts))
+                let host = IpNet::new_assert([11, 0, index, host % 2].into(), 32);
+                let attributes = Attributes::from_bits(bits & mask);
+                let mut source = Source::new(prefix, 3, attributes);
+                source.add_host(host, attributes.get_roles());
+                Some(source)
             };
-            let results =
+            let results: [Vec<_>; _] =
                 epochs.map(|sources| sources.into_iter().zip(0..).filter_map(create_source).collect());
+            prop_assert_eq!(list_after_epochs(&results, 0), list_after_epochs(&results, 6));
+            let remove_slow_scans = |source: Source| {
+                let kinds = source.kinds.iter_flags().filter(|&it| it != Kind::SlowScan).collect();
+                let (hosts, ordinary) = (source.hosts.clone(), Source { kinds, ..source });
+                ordinary.select_hosts(|_| false).with_hosts(hosts)
+            };
+            let results = results.map(|it| it.into_iter().map(remove_slow_scans).collect());
             prop_assert_eq!(list_after_epochs(&results, 0), list_after_epochs(&results, 9));
         }
     }

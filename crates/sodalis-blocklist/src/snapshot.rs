@@ -38,7 +38,7 @@ pub struct BlocklistEntry {
 impl BlocklistEntry {
     pub(crate) fn to_listing(self) -> Listing {
         let Self { prefix, first_epoch, last_epoch, evidence, .. } = self;
-        Listing { prefix, first_epoch, last_epoch, evidence }
+        Listing { prefix, first_epoch, last_epoch, held_epoch_count: 0, evidence }
     }
 }
 
@@ -122,13 +122,13 @@ impl Blocklist {
             })
             .1
         };
-        let mut create_entry = |Listing { prefix, first_epoch, last_epoch, evidence }| {
+        let mut create_entry = |listing @ Listing { prefix, first_epoch, last_epoch, evidence, .. }| {
             let action = evidence.get_action();
             BlocklistEntry {
                 prefix,
                 action,
                 since: get_close_and_expiry(first_epoch).0,
-                expires: get_close_and_expiry(last_epoch).1,
+                expires: get_close_and_expiry(listing.get_expiring_epoch()).1,
                 first_epoch,
                 last_epoch,
                 evidence,

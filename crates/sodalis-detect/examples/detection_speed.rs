@@ -22,7 +22,8 @@ use traffic::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WORKLOADS: &str = "ordinary, hosting, sampled-hosting, outbreak, heavy-outbreak, spoofed, spoofed-unused, spoofed-ipv6";
+const WORKLOADS: &str = "ordinary, hosting, sampled-hosting, outbreak, heavy-outbreak, spoofed, spoofed-unused, \
+    spoofed-ipv6, login-syn, login-ack, login-data, bare-ack, spoofed-udp, reflection, lookups";
 const BATCH_RECORD_COUNT: u64 = 1000;
 const OUTBREAK_SOURCE_COUNT: u64 = 1_000_000;
 
@@ -57,6 +58,22 @@ fn create_record(workload: &str, index: u64, rng: &mut SeededRng) -> FlowRecord 
             FlowRecord { sampling_interval: None, ..create_syn(source, destination, 23) }
         }
         "spoofed" => create_syn(random_source, get_used_address(random_source, 1, 1), 80),
+        "login-syn" | "login-ack" | "login-data" | "bare-ack" => FlowRecord {
+            src_port: Some(rng.random_range(32_768..61_000)),
+            tcp_flags: Some(match workload {
+                "login-syn" => SYN,
+                "login-data" => PSH | ACK,
+                _ => ACK,
+            }),
+            sampling_interval: NonZeroU32::new(if workload == "login-data" { 1000 } else { 1 }),
+            ..create_syn(random_source, used_address, if workload == "bare-ack" { 80 } else { 22 })
+        },
+        "spoofed-udp" => create_udp(random_source, used_address, rng.random(), 1, 500),
+        "reflection" => {
+            let (source, victim) = (get_scanner(index % 100_000), get_used_address(random_source, 1, 1));
+            create_udp(source, victim, (123, rng.random()), 1, 468)
+        }
+        "lookups" => create_udp(random_source, used_address, (53, rng.random()), 1, 120),
         "spoofed-unused" => create_probe(random_source, rng.random()),
         "spoofed-ipv6" => {
             let source = rng.random::<u128>() >> 3 | 1 << 125;

@@ -7,12 +7,13 @@ use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 
 use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::flood::buckets::{TICKS_PER_EPOCH, Volume};
-use crate::flood::destinations::Destination;
-use crate::flood::feeds::MIN_WARM_UP_EPOCHS;
+use crate::flood::traffic_key::{Destination};
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 /// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.
 const MAX_PACKET_AGE_SECONDS: u32 = 160;
+/// The first epoch with records may be incomplete, and the second is the first whole one.
+pub(crate) const MIN_WARM_UP_EPOCHS: u32 = 2;
 /// The shortest warm-up for the kinds of traffic of which legitimate senders have much.
 const MIN_WARM_UP_SECONDS: u32 = 20;
 /// A reflector needs this part of `flood_min_sampled_packets`.

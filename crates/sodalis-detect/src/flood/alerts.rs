@@ -9,7 +9,8 @@ use sodalis_sketch::{FlagSet, Vector};
 
 use super::buckets::Buckets;
 use super::classify::Purpose;
-use super::destinations::{Destination, Destinations, Surge, Surges, TrafficKey};
+use super::destinations::{Destinations, Surge, Surges};
+use super::traffic_key::{Destination, TrafficKey};
 use super::senders::Senders;
 use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;

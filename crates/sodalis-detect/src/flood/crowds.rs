@@ -8,7 +8,8 @@ use std::ops::Range;
 use foldhash::{HashMap, HashSet};
 
 use super::buckets::Buckets;
-use super::destinations::{Surges, TrafficKey};
+use super::destinations::{Surges};
+use super::traffic_key::{TrafficKey};
 use super::row::FloodRow;
 use super::senders::Senders;
 use super::verdicts::Suspicion;

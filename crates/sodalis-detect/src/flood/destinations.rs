@@ -1,14 +1,14 @@
 //! The traffic of each vector to each destination, its baseline, and its surges.
 
 use foldhash::{HashMap, HashSet};
-use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{Flag, Prefix, Vector};
+use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, UsualArrivals, Volume};
 use super::classify::Purpose;
 use super::row::{FloodRow, FlowKind, sum_samples};
+use super::traffic_key::{Destination, TrafficKey};
 use crate::address::AddressFamily;
 use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
@@ -37,70 +37,10 @@ const MIN_BASELINE: f32 = 0.01;
 /// The noise on a threshold is cut off at this many standard deviations, and at this factor.
 const MAX_NOISE_DEVIATIONS: f64 = 4.0;
 const MIN_NOISE_FACTOR: f32 = 0.25;
-const VECTOR_MASK: u64 = 0x3f;
 /// More keys do not fit into a processor's cache.
 const MAX_CACHED_KEY_COUNT: usize = 4096;
 /// The memory of one key with epochs of 10 s.
 const KEY_BYTES: usize = 384;
-
-/// The leading bits of a /24 or /48, or of a *region*: a /16 or /32.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Destination {
-    /// A prefix, and [`AddressFamily::fold_address`] of one of its addresses.
-    Address(u64, u8),
-    Prefix(u64),
-    Region(u64),
-}
-
-impl Destination {
-    pub fn to_network<F: AddressFamily>(self) -> IpNet {
-        let (index, shift) = match self {
-            Self::Address(index, _) | Self::Prefix(index) => (index, 0),
-            Self::Region(index) => (index << F::REGION_BITS, F::REGION_BITS as u8),
-        };
-        let first = Prefix { level: F::SOURCE_LEVEL, index }.to_network();
-        IpNet::new_assert(first.addr(), first.prefix_len() - shift)
-    }
-}
-
-/// A destination and a vector. Small DNS answers have no vector, so that they are counted apart.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TrafficKey(u64);
-
-impl TrafficKey {
-    #[inline(always)]
-    pub fn new(destination: Destination, vector: Option<Vector>) -> Self {
-        let (index, tag) = match destination {
-            Destination::Address(prefix, address) => (prefix << u8::BITS | u64::from(address), 0),
-            Destination::Prefix(index) => (index, 1),
-            Destination::Region(index) => (index, 2),
-        };
-        Self(index << 8 | tag << 6 | vector.map_or(VECTOR_MASK, |it| it.get_index() as u64))
-    }
-
-    pub fn get_destination(self) -> Destination {
-        match (self.0 >> 8, self.0 >> 6 & 3) {
-            (index, 0) => Destination::Address(index >> u8::BITS, index as u8),
-            (index, 1) => Destination::Prefix(index),
-            (index, _) => Destination::Region(index),
-        }
-    }
-
-    pub fn get_vector(self) -> Option<Vector> {
-        Vector::ALL.get((self.0 & VECTOR_MASK) as usize).copied()
-    }
-
-    /// Returns the key of the same vector for the region of the destination.
-    #[inline(always)]
-    pub fn to_region<F: AddressFamily>(self) -> Self {
-        match self.get_destination() {
-            Destination::Address(index, _) | Destination::Prefix(index) => {
-                Self::new(Destination::Region(index >> F::REGION_BITS), self.get_vector())
-            }
-            Destination::Region(_) => self,
-        }
-    }
-}
 
 /// Traffic that exceeds its baseline in one of the epochs to which the open epoch has added.
 #[derive(Clone, Copy)]

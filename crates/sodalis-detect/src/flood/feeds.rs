@@ -12,10 +12,8 @@ use serde::{Deserialize, Serialize};
 use sodalis_flow::ExporterId;
 use sodalis_protocol::Epoch;
 
-use crate::settings::Rules;
+use crate::settings::{MIN_WARM_UP_EPOCHS, Rules};
 
-/// The first epoch with records may be incomplete, and the second is the first whole one.
-pub const MIN_WARM_UP_EPOCHS: u32 = 2;
 /// A feed gets another warm-up after it has been silent for this long.
 const MAX_SILENCE_SECONDS: u64 = 1800;
 /// Further feeds get no warm-up.

@@ -28,6 +28,7 @@ mod senders;
 mod shapes;
 mod table;
 mod tracker;
+pub mod traffic_key;
 mod usual_rates;
 mod verdicts;
 mod votes;

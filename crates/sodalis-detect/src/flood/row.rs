@@ -4,7 +4,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH, Volume};
 use super::classify::Purpose;
-use super::destinations::{Destination, TrafficKey};
+use super::traffic_key::{Destination, TrafficKey};
 use crate::address::AddressFamily;
 use crate::count::counter::FamilyObservation;
 use crate::settings::Rules;

@@ -7,7 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
-use super::destinations::TrafficKey;
+use super::traffic_key::{TrafficKey};
 use super::noise::visit_sources;
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};

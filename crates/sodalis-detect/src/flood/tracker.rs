@@ -10,9 +10,8 @@ use sodalis_sketch::Parallelism;
 use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
 use super::contacts::Contacts;
-use super::destinations::{
-    Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
-};
+use super::destinations::{Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges};
+use super::traffic_key::{Destination};
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };

@@ -70,7 +70,7 @@ fn replies_from_a_high_port_are_no_scan() {
 }
 
 #[test]
-fn client_of_a_flooded_host_is_a_bystander() {
+fn client_of_a_flooded_host_gets_no_vote() {
     let syn = FlowRecord {
         sampling_interval: None,
         ..create_syn(INNOCENT, get_used_address(INNOCENT, 1, 1), 443)

@@ -568,7 +568,7 @@ components:
         error: { type: string }
         message: { type: string, description: "The same text, for CrowdSec's bouncers." }
     Strings: { type: array, items: { type: string } }
-    Kind: { enum: [scan, flood] }
+    Kind: { enum: [scan, flood, slow_scan] }
     Status: { enum: [published, withheld, failed] }
     Epoch:
       type: object

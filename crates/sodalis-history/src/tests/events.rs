@@ -29,6 +29,7 @@ fn record_evidence(
         prefix: IpNet::new_assert([11, 0, 0, octet].into(), 32),
         first_epoch: Epoch(1),
         last_epoch: Epoch(1),
+        held_epoch_count: 0,
         evidence,
     });
     let (protected, settings) = (PrefixSet::default(), BlocklistSettings::default());

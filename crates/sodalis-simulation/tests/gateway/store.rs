@@ -74,7 +74,7 @@ impl Process {
         let (mut listings, settings) =
             (Listings::default(), BlocklistSettings { enforce: true, ..Default::default() });
         for epoch in epoch + 1 - WINDOW_EPOCH_COUNT..=epoch {
-            listings.add_sources(Epoch(epoch), &list_sources(epoch), Epoch(0), &settings);
+            listings.add_sources(Epoch(epoch), &list_sources(epoch), Epoch(0), 0, &settings);
         }
         let protected = PrefixSet::new([self.protected_host]);
         Blocklist::from_listings(

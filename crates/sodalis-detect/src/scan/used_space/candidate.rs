@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::MIN_USED_SPACE_TARGETS;
 use super::attempt::{Attempt, AttemptKind, MAX_RECORDS_PER_TARGET, TrailingWindow};
 use super::isolated_syns::IsolatedSyns;
-use super::login_credit::LoginCredit;
+use super::short_connection_score::ShortConnectionScore;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
 
@@ -24,7 +24,7 @@ pub struct Candidate<F: AddressFamily> {
     /// These two counts are halved twice in a window.
     pub syn_count: u32,
     pub established_count: u32,
-    pub login_credit: LoginCredit,
+    pub short_connection_score: ShortConnectionScore,
     /// The value of the clock at which the host is forgotten.
     pub expiry: u32,
     pub is_queued: bool,
@@ -123,7 +123,7 @@ impl<F: AddressFamily> Candidate<F> {
         }
         let ambiguous_count = AMBIGUOUS_FACTOR * min_count;
         let min_server_count = rules.scan_min_destinations as usize;
-        let has_short_connections = self.login_credit.has_short_connections();
+        let has_short_connections = self.short_connection_score.has_short_connections();
         let logins = logins.filter(|login| has_short_connections || login.has_boundary);
         let has_many_servers =
             count_values(logins.clone().map(get_address)).distinct >= min_server_count;

@@ -10,7 +10,7 @@ mod changes;
 mod connections;
 mod early_hosts;
 mod isolated_syns;
-mod login_credit;
+mod short_connection_score;
 mod metered_connection;
 mod spoofed_range;
 mod sweeps;
@@ -279,11 +279,11 @@ impl<F: AddressFamily> UsedSpace<F> {
         let Some(candidate) = self.candidates.get_mut(&row.get_host()) else { return };
         let Some(&Attempt { times, .. }) = candidate.attempts.last() else { return };
         if login.is_boundary() {
-            candidate.login_credit.add_boundary();
+            candidate.short_connection_score.add_boundary();
         } else if !times.is_in_use(window) {
             let Login { sampled_packets, sampling_interval, .. } = login;
             let repeated_count = sampled_packets.saturating_sub(times.has_one_record().into());
-            candidate.login_credit.add_samples(sampled_packets, repeated_count, sampling_interval);
+            candidate.short_connection_score.add_samples(sampled_packets, repeated_count, sampling_interval);
         }
     }
 
@@ -320,7 +320,7 @@ impl<F: AddressFamily> UsedSpace<F> {
                 let mut candidate =
                     Candidate { attempts, syn_count, isolated_count, ..Default::default() };
                 if first_syn.is_some_and(|syn| is_login_port(syn.row.port)) {
-                    candidate.login_credit.add_boundary();
+                    candidate.short_connection_score.add_boundary();
                 }
                 self.candidates.entry(host).or_insert(candidate)
             }
@@ -330,7 +330,7 @@ impl<F: AddressFamily> UsedSpace<F> {
         // A client's SYNs are kept until the close, because it may cease to be one by then.
         if attempt.is_syn() {
             if is_login_port(row.port) {
-                candidate.login_credit.add_boundary();
+                candidate.short_connection_score.add_boundary();
             }
             candidate.syn_count = candidate.syn_count.saturating_add(1);
             if candidate.syn_count == 2 {
@@ -599,7 +599,7 @@ impl<F: AddressFamily> UsedSpace<F> {
                 });
                 candidate.attempts.shrink_to_fit();
             }
-            candidate.login_credit.limit_credit();
+            candidate.short_connection_score.limit_score();
             if is_halving {
                 candidate.syn_count = candidate.syn_count.div_ceil(2);
                 candidate.established_count = candidate.established_count.div_ceil(2);

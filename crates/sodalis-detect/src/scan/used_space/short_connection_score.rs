@@ -4,19 +4,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::count::classify::LOGIN_PACKETS;
 
-/// The credit of a record with SYN, FIN or RST, where any other sample costs 1. At 1 in 1,000, the
-/// credit grows with connections of up to about 100 packets.
-const BOUNDARY_CREDIT: i32 = 96;
-/// The most that a further sample of one connection costs.
+/// What a record with SYN, FIN or RST adds to the score. Any other sample subtracts 1. At 1 in 1,000, the
+/// score grows with connections of up to about 100 packets.
+const BOUNDARY_SCORE: i32 = 96;
+/// The most that a further sample of one connection subtracts.
 const MAX_REPETITION_COST: u32 = 32;
 
 /// Positive while the samples are more likely those of short connections.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct LoginCredit(i32);
+pub struct ShortConnectionScore(i32);
 
-impl LoginCredit {
+impl ShortConnectionScore {
     pub fn add_boundary(&mut self) {
-        self.0 = self.0.saturating_add(BOUNDARY_CREDIT);
+        self.0 = self.0.saturating_add(BOUNDARY_SCORE);
     }
 
     /// Counts `sample_count` samples of one connection, of which `repeated_count` are not its first.
@@ -28,8 +28,8 @@ impl LoginCredit {
     }
 
     /// Limits what a closed epoch adds to later ones.
-    pub fn limit_credit(&mut self) {
-        self.0 = self.0.clamp(-2 * BOUNDARY_CREDIT, 2 * BOUNDARY_CREDIT);
+    pub fn limit_score(&mut self) {
+        self.0 = self.0.clamp(-2 * BOUNDARY_SCORE, 2 * BOUNDARY_SCORE);
     }
 
     /// Samples without any boundary are those of long sessions, or of an attack whose boundaries were
