@@ -77,19 +77,29 @@ impl Listings {
         slow_epoch_count: u32,
         settings: &BlocklistSettings,
     ) {
-        let create_listing = |(prefix, evidence), held_epoch_count| {
-            Listing { prefix, first_epoch: epoch, last_epoch: epoch, held_epoch_count, evidence }
+        let create_listing = |(prefix, evidence), held_epoch_count| Listing {
+            prefix,
+            first_epoch: epoch,
+            last_epoch: epoch,
+            held_epoch_count,
+            evidence,
         };
         let get_whole = |source: &Source| {
             settings.include_prefixes.then(|| (source.prefix, Evidence::from(source)))
         };
-        let all = sources.iter().flat_map(|it| get_whole(it).into_iter().chain(Evidence::list_hosts(it)));
+        let all =
+            sources.iter().flat_map(|it| get_whole(it).into_iter().chain(Evidence::list_hosts(it)));
         let ordinary = all.filter_map(|(prefix, it)| Some((prefix, it.remove_slow_scan()?)));
-        self.add_observations(ordinary.map(|it| create_listing(it, 0)), first_unexpired_epoch, settings);
+        self.add_observations(
+            ordinary.map(|it| create_listing(it, 0)),
+            first_unexpired_epoch,
+            settings,
+        );
 
         let marked = sources.iter().filter(|source| source.kinds.contains_flag(Kind::SlowScan));
         let all = marked.flat_map(|it| get_whole(it).into_iter().chain(Evidence::list_hosts(it)));
-        let mut slow = all.filter_map(|(prefix, it)| Some((prefix, it.select_slow_scan()?))).peekable();
+        let mut slow =
+            all.filter_map(|(prefix, it)| Some((prefix, it.select_slow_scan()?))).peekable();
         if slow.peek().is_some() {
             let listings = slow.map(|it| create_listing(it, slow_epoch_count));
             self.add_observations(listings, first_unexpired_epoch, settings);
@@ -107,23 +117,25 @@ impl Listings {
         // Memory is reserved only for new observations, since most replace an implied one.
         let mut implied_indexes = Vec::new();
         for mut new @ Listing { prefix, evidence, .. } in listings {
-                index += observations[index..].iter().take_while(|old| old.prefix < prefix).count();
-                let start_index = index;
-                while let Some(old) = observations.get(index).filter(|old| old.prefix == prefix) {
-                    if old.get_expiring_epoch() >= first_unexpired_epoch
-                        && old.evidence.min_members >= settings.min_members
-                    {
-                        new.first_epoch = old.first_epoch;
-                    }
-                    if evidence.merge_with(old.evidence) == evidence && old.get_expiring_epoch() <= new.get_expiring_epoch() {
-                        implied_indexes.push(index);
-                    }
-                    index += 1;
+            index += observations[index..].iter().take_while(|old| old.prefix < prefix).count();
+            let start_index = index;
+            while let Some(old) = observations.get(index).filter(|old| old.prefix == prefix) {
+                if old.get_expiring_epoch() >= first_unexpired_epoch
+                    && old.evidence.min_members >= settings.min_members
+                {
+                    new.first_epoch = old.first_epoch;
                 }
-                match implied_indexes.pop_if(|last| index > start_index && *last + 1 == index) {
-                    Some(last_index) => observations[last_index] = new,
-                    None => additions.push(new),
+                if evidence.merge_with(old.evidence) == evidence
+                    && old.get_expiring_epoch() <= new.get_expiring_epoch()
+                {
+                    implied_indexes.push(index);
                 }
+                index += 1;
+            }
+            match implied_indexes.pop_if(|last| index > start_index && *last + 1 == index) {
+                Some(last_index) => observations[last_index] = new,
+                None => additions.push(new),
+            }
         }
         let (mut implied_indexes, mut indexes) = (implied_indexes.into_iter().peekable(), 0..);
         observations.retain(|old| {
@@ -162,7 +174,8 @@ impl Listings {
     ) -> impl Iterator<Item = Listing> {
         let groups = self.observations.chunk_by(|first, second| first.prefix == second.prefix);
         groups.filter_map(move |group| {
-            let unexpired = group.iter().filter(|listing| listing.get_expiring_epoch() >= first_epoch);
+            let unexpired =
+                group.iter().filter(|listing| listing.get_expiring_epoch() >= first_epoch);
             Listing::merge_observations(unexpired.copied(), min_members)
         })
     }

@@ -122,22 +122,23 @@ impl Blocklist {
             })
             .1
         };
-        let mut create_entry = |listing @ Listing { prefix, first_epoch, last_epoch, evidence, .. }| {
-            let action = evidence.get_action();
-            BlocklistEntry {
-                prefix,
-                action,
-                since: get_close_and_expiry(first_epoch).0,
-                expires: get_close_and_expiry(listing.get_expiring_epoch()).1,
-                first_epoch,
-                last_epoch,
-                evidence,
-                spoofable: action != Action::RateLimit,
-                reflector: action == Action::RateLimit,
-                origin: None,
-                modified_second: 0,
-            }
-        };
+        let mut create_entry =
+            |listing @ Listing { prefix, first_epoch, last_epoch, evidence, .. }| {
+                let action = evidence.get_action();
+                BlocklistEntry {
+                    prefix,
+                    action,
+                    since: get_close_and_expiry(first_epoch).0,
+                    expires: get_close_and_expiry(listing.get_expiring_epoch()).1,
+                    first_epoch,
+                    last_epoch,
+                    evidence,
+                    spoofable: action != Action::RateLimit,
+                    reflector: action == Action::RateLimit,
+                    origin: None,
+                    modified_second: 0,
+                }
+            };
         let mut entries: Vec<BlocklistEntry> =
             Vec::with_capacity(listings.size_hint().1.unwrap_or(0));
         let mut is_protected = protected.create_overlap_test();

@@ -70,7 +70,8 @@ fn create_record(workload: &str, index: u64, rng: &mut SeededRng) -> FlowRecord 
         },
         "spoofed-udp" => create_udp(random_source, used_address, rng.random(), 1, 500),
         "reflection" => {
-            let (source, victim) = (get_scanner(index % 100_000), get_used_address(random_source, 1, 1));
+            let (source, victim) =
+                (get_scanner(index % 100_000), get_used_address(random_source, 1, 1));
             create_udp(source, victim, (123, rng.random()), 1, 468)
         }
         "lookups" => create_udp(random_source, used_address, (53, rng.random()), 1, 120),

@@ -213,6 +213,15 @@ impl<'a> Voting<'a> {
             for &(epoch, phase) in &references {
                 totals[phase] = [totals[phase][0] + u32::from(bands[epoch]), totals[phase][1] + 1];
             }
+            // If the band is the same at all other turns, a lower one says more than any mean.
+            let mut turns = references.iter().filter(|it| is_repeating[it.0]).map(|it| bands[it.0]);
+            if self.policy == Policy::SlowScans
+                && let Some(usual) = turns.next()
+                && turns.all(|band| band == usual)
+                && absences.iter().any(|&epoch| is_repeating[epoch] && bands[epoch] < usual)
+            {
+                return [usual as i8, i8::MAX, i8::from(period > 1)];
+            }
             let (mut usual, mut drop, mut weight) = (0.0, 0.0, 1e-9);
             for &epoch in &absences {
                 let [sum, count] = totals[get_phase(epoch)];

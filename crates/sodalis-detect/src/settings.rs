@@ -7,7 +7,7 @@ use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 
 use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::flood::buckets::{TICKS_PER_EPOCH, Volume};
-use crate::flood::traffic_key::{Destination};
+use crate::flood::traffic_key::Destination;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 /// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.

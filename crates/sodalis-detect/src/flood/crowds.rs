@@ -8,10 +8,10 @@ use std::ops::Range;
 use foldhash::{HashMap, HashSet};
 
 use super::buckets::Buckets;
-use super::destinations::{Surges};
-use super::traffic_key::{TrafficKey};
+use super::destinations::Surges;
 use super::row::FloodRow;
 use super::senders::Senders;
+use super::traffic_key::TrafficKey;
 use super::verdicts::Suspicion;
 use crate::address::AddressFamily;
 

@@ -7,10 +7,10 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
-use super::traffic_key::{TrafficKey};
 use super::noise::visit_sources;
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
+use super::traffic_key::TrafficKey;
 use super::usual_rates::History;
 use crate::address::AddressFamily;
 use crate::scan::noise::RaisedZones;

@@ -10,14 +10,16 @@ use sodalis_sketch::Parallelism;
 use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
 use super::contacts::Contacts;
-use super::destinations::{Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges};
-use super::traffic_key::{Destination};
+use super::destinations::{
+    Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
+};
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
 use super::plain;
 use super::row::FloodRow;
 use super::senders::Senders;
+use super::traffic_key::Destination;
 use super::usual_rates::{LearningContext, UsualRates};
 use super::votes::{HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};

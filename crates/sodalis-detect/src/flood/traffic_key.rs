@@ -30,7 +30,7 @@ impl Destination {
 
 /// A destination and a vector. Small DNS answers have no vector, so that they are counted apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TrafficKey(u64);
+pub struct TrafficKey(pub u64);
 
 impl TrafficKey {
     #[inline(always)]

@@ -183,10 +183,28 @@ impl BlocklistService {
         Epoch((newest_epoch + 1).0.saturating_sub(self.get_window_epoch_count()))
     }
 
+    /// Returns the epochs for which a slow scanner that `epoch` releases awaits its next turn.
+    pub fn count_slow_scan_epochs(&self, epoch: Epoch) -> u32 {
+        self.gateway.get_consortium().get_configuration(epoch).count_slow_scan_epochs()
+    }
+
+    /// Returns the first epoch whose slow scanners can be listed together with the sources of `window_start`.
+    pub fn get_slow_window_start(&self, window_start: Epoch) -> Epoch {
+        let consortium = self.gateway.get_consortium();
+        let starts = consortium.get_versions().iter().filter_map(|version| {
+            let epoch_count = version.configuration.count_slow_scan_epochs();
+            let start = Epoch(window_start.0.saturating_sub(epoch_count.into()));
+            (consortium.get_configuration(start).version <= version.configuration.version)
+                .then_some(start)
+        });
+        starts.fold(window_start, Epoch::min).max(consortium.get_genesis().next_epoch)
+    }
+
     /// Adds the next result. It takes effect at the next [`Self::publish_results`].
     pub async fn add_result(&self, result: Arc<EpochResult>) {
         let mut state = self.lock_state().await;
         let (policy, window_start) = (self.get_policy(), self.get_window_start(result.epoch));
+        let slow_epoch_count = self.count_slow_scan_epochs(result.epoch);
         let add_sources = move || {
             state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
@@ -198,6 +216,7 @@ impl BlocklistService {
                     result.epoch,
                     &result.sources,
                     window_start,
+                    slow_epoch_count,
                     &policy.settings,
                 );
             }

@@ -36,8 +36,9 @@ impl<'a> PastLists<'a> {
             announced,
             prefixes,
         };
+        let window_start = service.get_window_start(first_missed_epoch);
         let mut cursor =
-            EntryCursor::new(&gateway.ledger, service.get_window_start(first_missed_epoch));
+            EntryCursor::new(&gateway.ledger, service.get_slow_window_start(window_start));
         while let entry = cursor.wait_for_next().await
             && entry.epoch < first_missed_epoch
         {
@@ -70,8 +71,15 @@ impl<'a> PastLists<'a> {
         let service = &self.frontend.blocklist;
         let (policy, window_start) = (service.get_policy(), service.get_window_start(result.epoch));
         let mut listings = std::mem::take(&mut self.listings);
+        let slow_epoch_count = service.count_slow_scan_epochs(result.epoch);
         let add_sources = move || {
-            listings.add_sources(result.epoch, &result.sources, window_start, &policy.settings);
+            listings.add_sources(
+                result.epoch,
+                &result.sources,
+                window_start,
+                slow_epoch_count,
+                &policy.settings,
+            );
             listings
         };
         self.listings = self.frontend.gateway.host.run_blocking(add_sources).await;

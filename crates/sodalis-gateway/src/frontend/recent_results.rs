@@ -16,6 +16,9 @@ use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
 /// After a start, the groups have this long to answer before the stored results are served without
 /// them. It is less than the time for which a request waits for the list.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Older results hold only slow scanners, so the list waits this long for at most this many of them.
+const OLD_RESULT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_OLD_RESULT_TIMEOUT_COUNT: u32 = 5;
 
 impl Frontend {
     pub(super) async fn follow_recent_results(&self) -> Infallible {
@@ -31,25 +34,40 @@ impl Frontend {
     /// `first_unlisted_epoch` follows the published list.
     async fn update_listings(&self, first_unlisted_epoch: watch::Sender<Epoch>) -> Infallible {
         let mut next_epoch = self.get_window_start();
-        let mut cursor = EntryCursor::new(&self.gateway.ledger, next_epoch);
+        let first_epoch = self.blocklist.get_slow_window_start(next_epoch);
+        let (mut cursor, mut timeout_count) =
+            (EntryCursor::new(&self.gateway.ledger, first_epoch), 0);
         loop {
             self.publish_listings(cursor.get_next_epoch(), &first_unlisted_epoch).await;
             let entry = cursor.wait_for_next().await;
-            if entry.epoch < self.get_window_start() {
+            let load = || {
+                self.gateway
+                    .load_sources(&entry, self.blocklist.get_policy().settings.include_prefixes)
+            };
+            let window_start = self.get_window_start();
+            if entry.epoch < window_start {
+                if entry.epoch >= self.blocklist.get_slow_window_start(window_start)
+                    && timeout_count < MAX_OLD_RESULT_TIMEOUT_COUNT
+                {
+                    match timeout(OLD_RESULT_TIMEOUT, load()).await {
+                        Ok(Ok(result)) => {
+                            self.blocklist.add_result(result).await;
+                            next_epoch = next_epoch.max(entry.epoch + 1);
+                        }
+                        Ok(Err(error)) => tracing::debug!("slow scanners are missing: {error}"),
+                        Err(_) => timeout_count += 1,
+                    }
+                }
                 continue;
             }
             if let Some(skipped) = entry.epoch.get_previous().filter(|&epoch| epoch >= next_epoch) {
                 self.blocklist.skip_epoch(skipped).await;
             }
-            let load = || {
-                self.gateway
-                    .load_sources(&entry, self.blocklist.get_policy().settings.include_prefixes)
-            };
             match self.wait_in_window("the blocklist", &entry, load).await {
                 Some(result) => self.blocklist.add_result(result).await,
                 None => self.blocklist.skip_epoch(entry.epoch).await,
             }
-            next_epoch = entry.epoch + 1;
+            (next_epoch, timeout_count) = (entry.epoch + 1, 0);
         }
     }
 

@@ -122,7 +122,11 @@ pub async fn explain_prefix(
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
     let (frontend, address) = (&api.frontend, prefix.addr());
     let (epoch_count, max_bytes) = match query.epochs {
-        None => (frontend.blocklist.get_window_epoch_count(), DEFAULT_SEARCH_BYTES),
+        None => {
+            let (blocklist, epoch) = (&frontend.blocklist, frontend.gateway.get_current_epoch());
+            let slow_count = u64::from(blocklist.count_slow_scan_epochs(epoch));
+            (blocklist.get_window_epoch_count() + slow_count, DEFAULT_SEARCH_BYTES)
+        }
         Some(count) if count <= MAX_EPOCH_COUNT => (count, usize::MAX),
         Some(count) => {
             return Err(ApiError::from_invalid_request(format!(

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use sodalis_generator::AddressPlan;
+use sodalis_sketch::LayoutParameters;
 
 use crate::requirements::find_program;
-use crate::support::{TestCluster, format_all, list_prefixes};
+use crate::support::{TestCluster, format_all, list_prefixes, wait_until};
 
 /// The third octet of a source in 11.0.0.0/16, its IP protocol, its transport header and its
 /// packet count.
@@ -28,25 +29,35 @@ const fn create_tcp_header(flags: u8) -> [u8; 20] {
 
 /// Writes `packets.pcap`: packets to distinct unused addresses of the member. They are never sent.
 fn write_packets(directory: &Path, member_index: usize) {
+    let sources = SOURCES.into_iter().chain([ECHO_SCANNER]);
+    let packets = sources.flat_map(|(octet, protocol, header, count)| {
+        (0..count).map(move |index| (octet, protocol, header, index))
+    });
+    write_capture(directory, member_index, packets);
+}
+
+/// Each of `packets` is like an element of [`SOURCES`], but ends with the index of its destination.
+fn write_capture<'a>(
+    directory: &Path,
+    member_index: usize,
+    packets: impl IntoIterator<Item = (u8, u8, &'a [u8], u32)>,
+) {
     let encode =
         |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
     let mut file = encode(&[0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 1]);
     let now = jiff::Timestamp::now().as_second() as u32;
-    for (octet, protocol, header, count) in SOURCES.into_iter().chain([ECHO_SCANNER]) {
-        for index in 0..count {
-            let IpAddr::V4(destination) =
-                AddressPlan::new(member_index).get_unused_address(false, index as u16)
-            else {
-                panic!("expected an IPv4 address");
-            };
-            let ip = [8, 0, 0x45, 0, 0, 20 + header.len() as u8, 0, 0, 0, 0, 64, protocol, 0, 0];
-            let frame =
-                [&[0; 12][..], &ip, &[11, 0, octet, 7], &destination.octets(), header].concat();
-            file.extend(encode(&[now, index, frame.len() as u32, frame.len() as u32]));
-            file.extend(frame);
-        }
+    for (octet, protocol, header, index) in packets {
+        let IpAddr::V4(destination) =
+            AddressPlan::new(member_index).get_unused_address(false, index as u16)
+        else {
+            panic!("expected an IPv4 address");
+        };
+        let ip = [8, 0, 0x45, 0, 0, 20 + header.len() as u8, 0, 0, 0, 0, 64, protocol, 0, 0];
+        let frame = [&[0; 12][..], &ip, &[11, 0, octet, 7], &destination.octets(), header].concat();
+        file.extend(encode(&[now, index, frame.len() as u32, frame.len() as u32]));
+        file.extend(frame);
     }
-    std::fs::create_dir(directory).unwrap();
+    std::fs::create_dir_all(directory).unwrap();
     std::fs::write(directory.join("packets.pcap"), file).unwrap();
 }
 
@@ -89,6 +100,47 @@ fn softflowd_exports_release_exactly_the_scanners() {
         };
         check_exports([5, 9, 10], |_| {}, create_command_line);
     }
+}
+
+/// The scan window is one epoch, and the slow one 10.
+const SLOW_SCAN_SETTINGS: &str = "
+timing = { epoch_seconds = 1, upload_offset_ms = 600, seal_deadline_ms = 1800, \
+           max_seal_deadline_ms = 2300, vote_deadline_ms = 60000 }
+detection = { scan_window_seconds = 1, slow_scan_window_seconds = 10 }
+";
+
+#[test]
+fn unsampled_feed_of_the_guide_gets_a_slow_scanner_listed_but_no_client() {
+    if find_program("softflowd").is_none() {
+        return;
+    }
+    let guide = include_str!("../../../../docs/operating/join.md");
+    let command_line =
+        guide.lines().find_map(|line| line.trim().strip_prefix("# softflowd ")).unwrap();
+    let cluster =
+        TestCluster::start_with_settings(SLOW_SCAN_SETTINGS, &LayoutParameters::new_minimal(), "");
+    let (syn, mut probe_index) = (create_tcp_header(0x02), 0);
+    let entry = wait_until("the slow scanner is listed", || {
+        // At most two of these fall into one epoch.
+        std::thread::sleep(std::time::Duration::from_millis(700));
+        probe_index += 1;
+        for (index, member) in ["m01", "m02", "m03"].into_iter().enumerate() {
+            let directory = cluster.get_path().join(member);
+            write_capture(&directory, index, [(1, 6, &syn[..], probe_index), (2, 6, &syn, 0)]);
+            let flow_addr = cluster.get_process(member).flow_addr.unwrap().to_string();
+            let arguments = (command_line.replace("-i eth1", "-d -c none -p pid -r packets.pcap"))
+                .replace("192.0.2.200:2055", &flow_addr);
+            run_program(&directory, &format!("softflowd {arguments}"));
+        }
+        let text = cluster.fetch_text("m04", "/v1/blocklist")?;
+        let entries = serde_json::from_str::<serde_json::Value>(&text).unwrap()["entries"].take();
+        assert!(!text.contains("11.0.2.7"), "{text}");
+        let is_slow = |it: &&serde_json::Value| it["kinds"].to_string().contains("slow_scan");
+        entries.as_array()?.iter().find(is_slow).cloned()
+    });
+    assert_eq!([&entry["prefix"], &entry["action"]], ["11.0.1.7/32", "block"]);
+    let status = cluster.fetch_text("m01", "/v1/status").unwrap();
+    assert!(status.contains("\"slow_packets_per_second\":"), "{status}");
 }
 
 #[test]

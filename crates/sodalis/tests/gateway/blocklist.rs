@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use sodalis_generator::FlowRecord;
 use sodalis_protocol::GroupId;
-use sodalis_sketch::{Attributes, Kind, Level, Source, Vector};
+use sodalis_sketch::{Attributes, Kind, Level, Role, Source, Vector};
 
 use crate::support::*;
 
@@ -94,6 +94,42 @@ fn action_follows_only_the_unexpired_epochs_with_or_without_a_restart() {
     let blocklist = gateway.fetch_json("/v1/blocklist");
     gateway = gateway.restart_gateway(settings);
     assert_eq!(gateway.fetch_json("/v1/blocklist"), blocklist);
+}
+
+#[test]
+fn slow_scanner_stays_listed_until_after_its_next_turn_with_or_without_a_restart() {
+    let settings = "blocklist.expiry_seconds = 20";
+    let mut gateway = TestGateway::start_gateway(settings);
+    gateway.add_version(FIRST_EPOCH + 1, |it| it.detection.slow_scan_window_seconds = 60);
+    gateway.publish_sources(Vec::new());
+    let mut source = create_scanner("11.0.0.1");
+    for (host, roles) in [(2, &[Role::SlowScanner][..]), (3, &[Role::Scanner, Role::SlowScanner])] {
+        let host = format!("11.0.0.{host}/32").parse().unwrap();
+        source.add_host(host, roles.iter().copied().collect());
+    }
+    let epoch = gateway.publish_sources(vec![source]);
+    let result = gateway.fetch_json(&format!("/v1/epochs/{epoch}"));
+    assert_eq!(result["sources"][0]["kinds"], json!(["scan", "slow_scan"]));
+    let list_selected = |gateway: &TestGateway, kind: &str| {
+        gateway
+            .fetch_text(&format!("/v1/blocklist?format=text&kind={kind}"))
+            .matches("11.0.0.")
+            .count()
+    };
+    assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.0.2/32", "11.0.0.3/32"]);
+    assert_eq!([list_selected(&gateway, "scan"), list_selected(&gateway, "slow_scan")], [2, 2]);
+
+    // The next turn is 6 epochs later, and `expiry_seconds` adds 2.
+    (0..7).for_each(|_| _ = gateway.publish_sources(Vec::new()));
+    assert_eq!(gateway.list_blocked(), ["11.0.0.2/32", "11.0.0.3/32"]);
+    assert_eq!([list_selected(&gateway, "scan"), list_selected(&gateway, "slow_scan")], [0, 2]);
+    let blocklist = gateway.fetch_json("/v1/blocklist");
+    assert_eq!(blocklist["entries"][0]["services"], json!(["telnet"]));
+    assert_eq!(blocklist["entries"][0]["expires"], "2027-01-15T08:01:40Z");
+    gateway = gateway.restart_gateway(settings);
+    assert_eq!(gateway.fetch_json("/v1/blocklist"), blocklist);
+    gateway.publish_sources(Vec::new());
+    assert_eq!(gateway.list_blocked(), [""; 0]);
 }
 
 #[test]

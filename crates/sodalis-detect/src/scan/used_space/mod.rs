@@ -10,8 +10,8 @@ mod changes;
 mod connections;
 mod early_hosts;
 mod isolated_syns;
-mod short_connection_score;
 mod metered_connection;
+mod short_connection_score;
 mod spoofed_range;
 mod sweeps;
 mod target_sample;
@@ -283,7 +283,11 @@ impl<F: AddressFamily> UsedSpace<F> {
         } else if !times.is_in_use(window) {
             let Login { sampled_packets, sampling_interval, .. } = login;
             let repeated_count = sampled_packets.saturating_sub(times.has_one_record().into());
-            candidate.short_connection_score.add_samples(sampled_packets, repeated_count, sampling_interval);
+            candidate.short_connection_score.add_samples(
+                sampled_packets,
+                repeated_count,
+                sampling_interval,
+            );
         }
     }
 
