@@ -7,7 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Volume};
 use super::classify::{Purpose, is_peer_port, is_stream_port};
-use super::crowds::{CrowdSurvey, find_crowds};
+use super::crowds::{CrowdSurvey, Crowds};
 use super::destinations::{Surge, Surges};
 use super::partition::EpochContext;
 use super::row::FloodRow;
@@ -174,12 +174,13 @@ pub fn attribute_floods<F: AddressFamily>(
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
         let mut surveys =
             parallelism.map_tasks(partitions.iter(), |it| judge_senders(it, scope, context));
-        let crowded_keys =
-            find_crowds(surveys.iter().map(|it| &it.crowds).zip(&*partitions), context.surges);
+        let crowds = Crowds::from_surveys(
+            surveys.iter().map(|it| &it.crowds).zip(&*partitions),
+            context.surges,
+        );
         parallelism.map_tasks(surveys.iter_mut().zip(&*partitions), |(survey, senders)| {
             survey.suspects.retain(|Suspect { rows, suspicion, .. }| {
-                !(suspicion.is_like_client
-                    && crowded_keys.contains(&scope.get_key(&senders.rows[rows.start])))
+                !crowds.contains_suspect(scope.get_key(&senders.rows[rows.start]), suspicion)
             });
             add_up_suspects(survey, senders, scope, flooded_keys, context);
         });

@@ -21,11 +21,13 @@ const MIN_CROWD_FRACTION: f32 = 0.5;
 /// The traffic of one surge that is no part of a crowd.
 #[derive(Default)]
 struct ExplainedTraffic {
-    /// That of the suspects with [`Suspicion::is_like_client`].
+    /// That of the suspects with [`Suspicion::is_like_client`], and of the other suspects.
     clients: Buckets,
-    /// Their [`Suspicion::request_port`]s.
-    client_ports: HashSet<Option<u16>>,
-    others: Buckets,
+    other_suspects: Buckets,
+    /// The [`Suspicion::request_port`]s of `clients`.
+    request_ports: HashSet<u16>,
+    /// That of new senders that are no suspects, to other ports than those.
+    other_services: Buckets,
 }
 
 /// What the senders of one partition show about crowds.
@@ -43,10 +45,14 @@ impl CrowdSurvey {
         rows: &[FloodRow<F>],
         suspicion: &Suspicion,
     ) {
-        let ExplainedTraffic { clients, client_ports, others } =
-            self.traffic.entry(key).or_default();
-        client_ports.extend(suspicion.is_like_client.then_some(suspicion.request_port));
-        let buckets = if suspicion.is_like_client { clients } else { others };
+        let traffic = self.traffic.entry(key).or_default();
+        let buckets = match suspicion.is_like_client {
+            true => {
+                traffic.request_ports.extend(suspicion.request_port);
+                &mut traffic.clients
+            }
+            false => &mut traffic.other_suspects,
+        };
         rows.iter().for_each(|row| row.add_to_buckets(buckets));
     }
 
@@ -55,35 +61,48 @@ impl CrowdSurvey {
     }
 }
 
-/// Returns the surges in which the suspects that are like clients are only the heaviest of many senders.
-pub fn find_crowds<'a, F: AddressFamily>(
-    partitions: impl Iterator<Item = (&'a CrowdSurvey, &'a Senders<F>)> + Clone,
-    surges: &Surges,
-) -> HashSet<TrafficKey> {
-    let mut traffic = HashMap::<_, ExplainedTraffic>::default();
-    for (key, part) in partitions.clone().flat_map(|(survey, _)| &survey.traffic) {
-        let total = traffic.entry(*key).or_default();
-        total.clients.merge_buckets(&part.clients);
-        total.client_ports.extend(&part.client_ports);
-        total.others.merge_buckets(&part.others);
-    }
-    traffic.retain(|key, it| !it.client_ports.is_empty() && surges.by_key.contains_key(key));
-    // The new users of another service are no crowd around the clients of this one.
-    for (survey, senders) in partitions {
-        for (key, indices) in &survey.spared_rows {
-            let Some(ExplainedTraffic { client_ports, others, .. }) = traffic.get_mut(key) else {
-                continue;
-            };
-            if !client_ports.contains(&None) {
-                let rows = senders.rows[indices.clone()].iter();
-                let unrelated_rows = rows.filter(|row| !client_ports.contains(&Some(row.port)));
-                unrelated_rows.for_each(|row| row.add_to_buckets(others));
+/// The surges with a crowd, each with whether the suspects that send requests to one port are part of it.
+pub struct Crowds(HashMap<TrafficKey, bool>);
+
+impl Crowds {
+    pub fn from_surveys<'a, F: AddressFamily>(
+        partitions: impl Iterator<Item = (&'a CrowdSurvey, &'a Senders<F>)> + Clone,
+        surges: &Surges,
+    ) -> Self {
+        let mut traffic = HashMap::<_, ExplainedTraffic>::default();
+        for (key, part) in partitions.clone().flat_map(|(survey, _)| &survey.traffic) {
+            let total = traffic.entry(*key).or_default();
+            total.clients.merge_buckets(&part.clients);
+            total.other_suspects.merge_buckets(&part.other_suspects);
+            total.request_ports.extend(&part.request_ports);
+        }
+        // The new users of another service are no crowd around the clients of this one.
+        for (survey, senders) in partitions {
+            for (key, indices) in &survey.spared_rows {
+                if let Some(ExplainedTraffic { request_ports, other_services, .. }) =
+                    traffic.get_mut(key).filter(|it| !it.request_ports.is_empty())
+                {
+                    let rows = senders.rows[indices.clone()].iter();
+                    let unrelated_rows = rows.filter(|row| !request_ports.contains(&{ row.port }));
+                    unrelated_rows.for_each(|row| row.add_to_buckets(other_services));
+                }
             }
         }
+        let find_crowd = |(key, traffic): (TrafficKey, ExplainedTraffic)| {
+            let [clients, other_suspects, other_services] =
+                [traffic.clients, traffic.other_suspects, traffic.other_services]
+                    .map(|buckets| buckets.find_peak().packets);
+            let crowd = surges.by_key.get(&key)?.excess.packets - other_suspects - clients;
+            let min_crowd = MIN_CROWD_FRACTION * clients;
+            (crowd >= min_crowd).then_some((key, crowd - other_services >= min_crowd))
+        };
+        Self(traffic.into_iter().filter_map(find_crowd).collect())
     }
-    traffic.retain(|key, ExplainedTraffic { clients, others, .. }| {
-        let [clients, others] = [clients, others].map(|it| it.find_peak().packets);
-        surges.by_key[key].excess.packets - others - clients >= MIN_CROWD_FRACTION * clients
-    });
-    traffic.into_keys().collect()
+
+    /// Returns whether a suspect in the surge of `key` is only one of the heaviest of many senders.
+    pub fn contains_suspect(&self, key: TrafficKey, suspicion: &Suspicion) -> bool {
+        suspicion.is_like_client
+            && (self.0.get(&key))
+                .is_some_and(|&has_requests| has_requests || suspicion.request_port.is_none())
+    }
 }

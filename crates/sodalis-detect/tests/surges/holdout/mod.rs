@@ -39,6 +39,13 @@ fn only_attack_sources_get_votes_during_a_surge() {
 }
 
 #[test]
+fn surge_of_another_port_neither_hides_nor_joins_a_flood_of_requests() {
+    let surges = "cloud_gaming,validator_gossip,validator_start";
+    let attacks = "game_query_flood,quic_initial_flood";
+    crate::run_cases(&SUITE, &[&format!("attack/{surges}/x1/{attacks}/1000/60-15/both")]);
+}
+
+#[test]
 fn pulses_that_move_between_members_are_released() {
     crate::run_cases(&SUITE, &["pulses/no_surge/x1/*/1000/60-15/in"]);
 }
