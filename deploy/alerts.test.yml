@@ -15,7 +15,9 @@ tests:
       - { series: 'sodalis_gateway_problem{kind="member_absent"}', values: 0x10 }
       - { series: sodalis_gateway_group_reachable, values: 1x10 }
       - { series: sodalis_gateway_alarms, values: 0x10 }
-      - { series: sodalis_gateway_own_source_listed, values: _x10 }
+      - { series: sodalis_gateway_own_sources, values: 0x10 }
+      - { series: sodalis_gateway_own_floods, values: 0x10 }
+      - { series: 'sodalis_result_flood_packets_per_second{vector="ntp"}', values: 100000x10 }
       - { series: sodalis_gateway_late_sketches_total, values: 1x10 }
       - { series: 'sodalis_gateway_problem{kind="disk_failing"}', values: 0x10 }
       - { series: sodalis_history_errors_total, values: 0x10 }
@@ -49,7 +51,8 @@ tests:
       - { series: 'sodalis_gateway_problem{kind="member_absent"}', values: 1x10 }
       - { series: sodalis_gateway_group_reachable, values: 0x10 }
       - { series: sodalis_gateway_alarms, values: 1x10 }
-      - { series: sodalis_gateway_own_source_listed, values: 1x10 }
+      - { series: sodalis_gateway_own_sources, values: 1x10 }
+      - { series: sodalis_gateway_own_floods, values: 1x10 }
       - { series: sodalis_gateway_late_sketches_total, values: 0+1x10 }
       - { series: 'sodalis_gateway_problem{kind="disk_failing"}', values: 1x10 }
       - { series: sodalis_history_errors_total, values: 0+1x10 }
@@ -72,17 +75,37 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{ value: 25 }]
-  - name: the alert about an own host names its address
+        exp_samples: [{ value: 26 }]
+  - name: many own hosts raise one alert
     interval: 1m
     input_series:
+      - { series: sodalis_gateway_own_sources, values: 152x1 }
       - { series: 'sodalis_gateway_own_source_listed{prefix="198.18.0.7/32"}', values: 1x1 }
+      - { series: 'sodalis_gateway_own_source_listed{prefix="198.18.0.8/32"}', values: 1x1 }
     alert_rule_test:
       - alertname: SodalisOwnPrefixListed
         eval_time: 1m
         exp_alerts:
-          - exp_labels: { severity: critical, prefix: 198.18.0.7/32 }
-            exp_annotations: { summary: "Other members report 198.18.0.7/32, in this member's address space" }
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Other members report 152 of this member's addresses; run sodalis own-sources" }
+  - name: two floods raise one alert, which names both
+    interval: 15s
+    input_series:
+      - { series: 'sodalis_gateway_own_floods{instance="m01"}', values: 0 2x4 }
+      - series: sodalis_gateway_own_flood_packets_per_second{instance="m01",destination="198.18.0.0/24",vector="ntp",shared="false"}
+        values: _ 2000000x4
+      - series: sodalis_gateway_own_flood_packets_per_second{instance="m01",destination="198.18.1.0/24",vector="syn",shared="true"}
+        values: _ 150000x4
+    alert_rule_test:
+      - alertname: SodalisMemberFlooded
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: m01 }
+            exp_annotations:
+              summary: This member is flooded
+              description: |
+                198.18.0.0/24 is flooded with ntp at 2M pps (shared: false).
+                198.18.1.0/24 is flooded with syn at 150k pps (shared: true).
   - name: a long scrape interval does not make a current result look old
     interval: 3m
     input_series:

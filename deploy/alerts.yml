@@ -1,5 +1,18 @@
 # docs/operating/monitoring.md says what to do about each alert.
 groups:
+  - name: sodalis-floods
+    interval: 5s
+    rules:
+      - alert: SodalisMemberFlooded
+        # One alert covers all destinations and vectors. The range bridges a restart of the gateway.
+        expr: max_over_time(sodalis_gateway_own_floods[1m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: This member is flooded
+          description: |-
+            {{ range printf "sort_desc(topk(8, sodalis_gateway_own_flood_packets_per_second{instance=%q}))" $labels.instance | query -}}
+            {{ .Labels.destination }} is flooded with {{ .Labels.vector }} at {{ humanize .Value }} pps (shared: {{ .Labels.shared }}).
+            {{ end }}
   - name: sodalis
     rules:
       - alert: SodalisProcessDown
@@ -74,9 +87,9 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A result contradicts this member's signed receipts or ledger" }
       - alert: SodalisOwnPrefixListed
-        expr: sodalis_gateway_own_source_listed > 0
-        labels: { severity: critical }
-        annotations: { summary: "Other members report {{ $labels.prefix }}, in this member's address space" }
+        expr: sodalis_gateway_own_sources > 0
+        labels: { severity: warning }
+        annotations: { summary: "Other members report {{ $value }} of this member's addresses; run sodalis own-sources" }
       - alert: SodalisSketchLate
         expr: increase(sodalis_gateway_late_sketches_total[5m]) > 0
         labels: { severity: warning }

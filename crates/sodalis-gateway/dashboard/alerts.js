@@ -2,10 +2,9 @@
 
 import { Resource } from "./api.js";
 import { createElement, createExpandableList, setContent } from "./dom.js";
-import { formatEvidence, formatSentence, formatTime } from "./format.js";
+import { formatSentence, formatTime } from "./format.js";
 import { listGroupAlerts } from "./groups.js";
 import { listExporters } from "./private-view.js";
-import { createAddressLink } from "./view.js";
 
 /** @import { Content } from "./dom.js" */
 /** @import { Epoch, Status, Submission } from "./types.js" */
@@ -79,11 +78,10 @@ function listAlerts(status, submission) {
     alerts.push(createError(`The ledger contradicts this member's receipts in epochs ${epochs}. `,
       "Request /v1/alarms with the API token for the signed evidence."));
   }
-  if (status.own_sources.length > 0) {
-    const sources = status.own_sources.map((source) =>
-      createElement("span", "", createAddressLink(source.hosts[0] ?? source.prefix), ` (${formatEvidence(source)})`));
-    const addresses = createExpandableList(sources, MAX_NAME_COUNT);
-    alerts.push(createError("Other members report this member's own addresses: ", addresses));
+  if (status.reload?.error) {
+    alerts.push(createError(`The last reload failed, so the previous settings still apply: ${status.reload.error}.`));
+  } else if (status.reload?.restart_keys.length) {
+    alerts.push(createWarning(`These changed settings need a restart: ${status.reload.restart_keys.join(", ")}.`));
   }
   return alerts;
 }

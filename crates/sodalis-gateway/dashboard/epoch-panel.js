@@ -9,6 +9,10 @@ import { changeView, getViewIdentity, readViewNumber } from "./view.js";
 
 const MAX_MEMBER_COUNT = 40;
 const MAX_PORT_COUNT = 12;
+const PARTIAL_NOTE = "Partial: the member lacks records of this epoch. Its votes count, but it does not count " +
+  "towards the minimum of contributors.";
+const WINDOW_GAP_NOTE = "Window gap: the member lacked records earlier in the scan window, as after a restart, or is " +
+  "still learning its normal traffic. It counts in full, but may miss some sources until the window has passed.";
 
 /**
  * Returns the epoch that the view shows.
@@ -53,7 +57,7 @@ export class EpochPanel {
       return;
     }
     setContent("epoch-title", `${page.epoch}, ${formatDateTime(page.start)}, ${page.status}`);
-    setContent("contributors", createContributors(page));
+    setContent("contributors", ...createContributors(page));
     setContent("activity", createActivity(page));
   }
 }
@@ -61,15 +65,20 @@ export class EpochPanel {
 /** @param {SourcePage} page */
 function createContributors({ status, contributors, partial_contributors, window_gap_contributors, absent_members }) {
   if (status === "failed") {
-    return createNote("Unknown: a failed epoch has no contributor list.");
+    return [createNote("Unknown: a failed epoch has no contributor list.")];
   }
   const marked = new Set([...partial_contributors, ...window_gap_contributors]);
-  return createExpandableList([
+  const tags = createExpandableList([
     ...absent_members.map((name) => createTag(`${name} absent`, "bad")),
     ...partial_contributors.map((name) => createTag(`${name} partial`, "warning")),
     ...window_gap_contributors.map((name) => createTag(`${name} window gap`, "warning")),
     ...contributors.filter((name) => !marked.has(name)).map((name) => createTag(name, "good")),
   ], MAX_MEMBER_COUNT);
+  return [
+    tags,
+    ...(partial_contributors.length > 0 ? [createNote(PARTIAL_NOTE)] : []),
+    ...(window_gap_contributors.length > 0 ? [createNote(WINDOW_GAP_NOTE)] : []),
+  ];
 }
 
 /** @param {SourcePage} page */

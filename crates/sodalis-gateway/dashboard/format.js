@@ -12,12 +12,31 @@ export function formatLevel(level) {
   return level === 0 ? "unknown" : `${formatCount(level)}+`;
 }
 
+/** @param {number} count */
+export function formatCompactCount(count) {
+  return count.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: count < 1 ? 2 : 3 });
+}
+
+/**
+ * Returns `value` with three digits and an SI prefix.
+ * @param {number} value
+ * @param {string} unit
+ */
+export function formatQuantity(value, unit) {
+  const prefixes = ["", "k", "M", "G", "T", "P"];
+  const rounded = Number(value.toPrecision(3));
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(rounded, 1)) / 3), prefixes.length - 1);
+  return `${formatCount(rounded / 1000 ** exponent)} ${prefixes[exponent]}${unit}`;
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
-  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
-  const rounded = Number(byteCount.toPrecision(3));
-  const exponent = Math.min(Math.floor(Math.log10(Math.max(rounded, 1)) / 3), units.length - 1);
-  return `${formatCount(rounded / 1000 ** exponent)} ${units[exponent]}`;
+  return formatQuantity(byteCount, "B");
+}
+
+/** @param {{packets_per_second: number, bits_per_second: number}} rates */
+export function formatRates({ packets_per_second, bits_per_second }) {
+  return `${formatQuantity(packets_per_second, "pps")} and ${formatQuantity(bits_per_second, "bit/s")}`;
 }
 
 /**
@@ -51,6 +70,7 @@ export function formatSentence(message) {
 
 /** @param {Evidence} evidence */
 export function formatEvidence({ kinds, services, vectors }) {
-  const formatKind = (/** @type {string} */ kind) => `${(kind === "flood" ? vectors : services).join(", ")} ${kind}`.trim();
+  const formatKind = (/** @type {string} */ kind) =>
+    `${(kind === "flood" ? vectors : services).join(", ")} ${kind.replace("_", " ")}`.trim();
   return kinds.map(formatKind).join("; ") || "unknown activity";
 }

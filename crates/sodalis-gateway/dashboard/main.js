@@ -9,6 +9,9 @@ import { formatTime } from "./format.js";
 import { ListPanel } from "./lists.js";
 import { renderOverview } from "./overview.js";
 import { renderPrivateView } from "./private-view.js";
+import { renderSituation } from "./situation.js";
+import { TimelinePanel } from "./timeline.js";
+import { TrendPanel } from "./trends.js";
 import { VerdictPanel } from "./verdict.js";
 
 /** @import { Status } from "./types.js" */
@@ -23,6 +26,8 @@ const alertPanel = new AlertPanel(renderPage);
 const exemptionEditor = new ExemptionEditor(renderAfterUserAction);
 const epochPanel = new EpochPanel(renderPage);
 const listPanel = new ListPanel(renderPage);
+const timelinePanel = new TimelinePanel(renderPage);
+const trendPanel = new TrendPanel(renderPage);
 const verdictPanel = new VerdictPanel(renderPage);
 
 /** @type {Status | undefined} The last status that arrived. */
@@ -35,7 +40,8 @@ function renderPage() {
   const needsToken = statusError instanceof UnauthorizedError;
   loginForm.hidden = !needsToken;
   signOutButton.hidden = needsToken || !hasToken();
-  getElement("content", HTMLElement).hidden = needsToken || !status;
+  getElement("content", HTMLElement).hidden = getElement("situation", HTMLElement).hidden = needsToken || !status;
+  renderSituation(statusError ? undefined : status);
   document.body.classList.toggle("outdated", Boolean(statusError));
   if (statusError) {
     const age = status && !needsToken ? ` This page is out of date: it shows the state at ${formatTime(status.time)}.` : "";
@@ -50,9 +56,12 @@ function renderPage() {
     epochPanel.renderStatus(status);
     // The blocklist and the allowlist are requested again whenever this value changes.
     const version = JSON.stringify([status.blocklist, status.epochs.at(-1)?.epoch, exemptionEditor.changeCount]);
-    listPanel.renderStatus(status, version);
-    // The history follows a result after a moment, so it is also requested every 10 s.
-    verdictPanel.renderStatus(status, version + status.time.slice(0, 18));
+    // The history and the events follow a result after a moment, so they are also requested every 10 s.
+    const historyVersion = version + status.time.slice(0, 18);
+    listPanel.renderStatus(status, version, historyVersion);
+    verdictPanel.renderStatus(status, historyVersion);
+    timelinePanel.renderStatus(historyVersion + status.last_event_id);
+    trendPanel.renderStatus(status);
   }
 }
 
@@ -87,5 +96,11 @@ loginForm.addEventListener("submit", (event) => {
 });
 signOutButton.addEventListener("click", () => changeToken(""));
 window.addEventListener("hashchange", renderAfterUserAction);
+// A link above the lists changes them, but they may be off the screen.
+document.addEventListener("click", ({ target }) => {
+  if (target instanceof Element && target.closest(":is(#situation, #changes) a")) {
+    getElement("lists", HTMLElement).scrollIntoView();
+  }
+});
 
 void pollStatus();

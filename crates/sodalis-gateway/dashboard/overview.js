@@ -1,7 +1,7 @@
 // The state of the consortium: headline figures, latency and trends.
 
 import { computeAgeSeconds, isNextResultOverdue } from "./alerts.js";
-import { createBarChart, createSparkline } from "./charts.js";
+import { createSparkline, createTimeChart } from "./charts.js";
 import { createElement, createNote, createTable, setContent } from "./dom.js";
 import { formatCount, formatPercentage, formatSeconds, formatTime } from "./format.js";
 import { createGroupTags } from "./groups.js";
@@ -11,6 +11,8 @@ import { createViewUrl, readViewNumber } from "./view.js";
 /** @import { Epoch, Status } from "./types.js" */
 
 const MAX_TREND_COUNT = 9;
+/** A short history leaves the left of the latency chart empty, instead of widening its bars. */
+const MIN_BAR_COUNT = 30;
 
 /** @param {Status} status */
 export function renderOverview(status) {
@@ -18,10 +20,10 @@ export function renderOverview(status) {
   setContent("time", formatTime(status.time));
   setContent("groups", ...createGroupTags(status));
   setContent("figures", ...createEpochFigures(status), ...createBlocklistFigures(status));
-  renderLatencies(status.epochs);
+  renderLatencies(status);
   const published = status.epochs.filter((epoch) => epoch.status === "published");
-  renderTrends("services", published.map((epoch) => epoch.services));
-  renderTrends("vectors", published.map((epoch) => epoch.vectors));
+  renderTrends("services", published);
+  renderTrends("vectors", published);
 }
 
 /** @type {(label: string, value: string, detail?: string, className?: string) => Node} */
@@ -38,7 +40,7 @@ function createEpochFigures(status) {
   const latency = newest.latency_ms === null ? "unknown" : formatSeconds(newest.latency_ms);
   const gaps = [
     { count: newest.partial_contributors.length, label: "partial" },
-    { count: newest.window_gap_contributors.length, label: "with a window gap" },
+    { count: newest.window_gap_contributors.length, label: "with a window gap (recently lacked records)" },
   ].filter(({ count }) => count > 0).map(({ count, label }) => `${count} of them ${label}`);
   const contributors = `${newest.contributors.length} of ${status.members.length}`;
   const hosts = `${formatCount(newest.host_count)} hosts${newest.truncated ? ", detail truncated" : ""}`;
@@ -69,16 +71,22 @@ function createBlocklistFigures(status) {
   ];
 }
 
-/** @param {Epoch[]} epochs */
-function renderLatencies(epochs) {
+/** @param {Status} status */
+function renderLatencies({ epochs, epoch_seconds, time }) {
   const latencies = epochs.flatMap((epoch) => epoch.latency_ms ?? []).sort((first, second) => first - second);
   const maximum = latencies.at(-1) ?? 0;
-  const chart = createBarChart(epochs.map(({ epoch, start, status, latency_ms }) => ({
-    fraction: (latency_ms ?? 0) / Math.max(maximum, 1),
+  const epochMs = 1000 * epoch_seconds;
+  const bars = epochs.map(({ epoch, start, status, latency_ms }) => ({
+    startMs: Date.parse(start),
+    endMs: Date.parse(start) + epochMs,
+    value: (latency_ms ?? 0) / 1000,
     className: epoch === readViewNumber("epoch") ? `${status} selected` : status,
     label: `${epoch} at ${formatTime(start)}: ${status}${latency_ms === null ? "" : `, ${formatSeconds(latency_ms)}`}`,
     href: createViewUrl({ epoch, list: "" }),
-  })));
+  }));
+  const endMs = bars.at(-1)?.endMs ?? Date.parse(time);
+  const period = { startMs: Math.min(bars[0]?.startMs ?? endMs, endMs - MIN_BAR_COUNT * epochMs), endMs };
+  const chart = createTimeChart({ title: "Latency", period, bars, formatValue: (seconds) => `${formatCount(seconds)} s` });
   const median = latencies[Math.floor(latencies.length / 2)];
   const summary = median === undefined ? "" : `median ${formatSeconds(median)}, maximum ${formatSeconds(maximum)}`;
   const unpublishedCount = epochs.filter((epoch) => epoch.status !== "published").length;
@@ -87,10 +95,12 @@ function renderLatencies(epochs) {
 }
 
 /**
- * @param {string} id
- * @param {Record<string, number>[]} countsByEpoch
+ * @param {"services" | "vectors"} id
+ * @param {Epoch[]} epochs
  */
-function renderTrends(id, countsByEpoch) {
+function renderTrends(id, epochs) {
+  const countsByEpoch = epochs.map((epoch) => epoch[id]);
+  const [startTime, endTime] = [epochs[0], epochs.at(-1)].map((epoch) => epoch?.start.slice(11, 16));
   const trends = [...new Set(countsByEpoch.flatMap(Object.keys))].map((name) => {
     const values = countsByEpoch.map((counts) => counts[name] ?? 0);
     return { name, values, newest: values.at(-1) ?? 0, peak: Math.max(...values) };
@@ -98,7 +108,7 @@ function renderTrends(id, countsByEpoch) {
   trends.sort((first, second) => second.newest - first.newest || second.peak - first.peak);
   setContent(id, createTable(trends.slice(0, MAX_TREND_COUNT), [
     ["Name", "", (trend) => trend.name],
-    ["Trend", "", (trend) => createSparkline(trend.values)],
+    [`${startTime} to ${endTime} UTC`, "", (trend) => createSparkline(trend.values)],
     ["Last", "number", (trend) => formatCount(trend.newest)],
     ["Peak", "number", (trend) => formatCount(trend.peak)],
   ], countsByEpoch.length > 0 ? "None in recent published epochs." : "Unknown: no recent epoch is published."));

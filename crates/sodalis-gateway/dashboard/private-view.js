@@ -1,7 +1,7 @@
 // What only this member knows. None of it needs the consortium.
 
 import { createElement, createNote, createTable, createTag, setContent } from "./dom.js";
-import { formatBytes, formatCount, formatPercentage, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatPercentage, formatQuantity, formatTime } from "./format.js";
 
 /** @import { BlocklistSummary, Status } from "./types.js" */
 
@@ -11,14 +11,50 @@ const SILENCE_MS = 60_000;
 /** @param {Status} status */
 export function renderPrivateView(status) {
   renderExporters(status);
-  const hasFlows = status.intake.epoch !== null && listExporters(status).some(({ isSilent }) => !isSilent);
-  const floods = status.intake.evidence.flooded_destinations;
-  setContent("floods", createTable(floods.slice(0, MAX_ROW_COUNT), [
-    ["Destination", "address", (flood) => flood.prefix],
-    ["Vector", "", (flood) => flood.vector],
-    ["Packets/s", "number", (flood) => formatCount(flood.packets_per_second)],
-  ], hasFlows ? "None in the last epoch." : "Unknown: the last epoch had no flows."));
+  renderFloods(status);
   renderBlocklist(status);
+  renderSensitivity(status);
+}
+
+/**
+ * Returns whether the detector has closed an epoch recently, and has flows in which to find a flood.
+ * @param {Status} status
+ */
+export function hasFlows(status) {
+  const { intake: { epoch }, epoch_seconds, time } = status;
+  const isRecent = epoch !== null && Date.parse(time) - 1000 * epoch_seconds * (epoch + 2) < SILENCE_MS;
+  return isRecent && listExporters(status).some(({ isSilent }) => !isSilent);
+}
+
+/** @param {Status} status */
+function renderFloods(status) {
+  const { count, heaviest } = status.own_floods;
+  const table = createTable(heaviest.slice(0, MAX_ROW_COUNT), [
+    ["Destination", "address", (flood) => flood.destination],
+    ["Vector", "", ({ vector, spoofed }) => spoofed ? `${vector}, spoofed` : vector],
+    ["Packets", "number", (flood) => formatQuantity(flood.packets_per_second, "pps")],
+    ["Bits", "number", (flood) => formatQuantity(flood.bits_per_second, "bit/s")],
+    ["Since", "", (flood) => formatTime(flood.first_seen)],
+    ["Also at others", "", ({ shared }) => shared === null ? "unknown" : shared ? "yes" : "no"],
+  ], hasFlows(status) ? "None now." : "Unknown: the gateway has no recent flow records.");
+  setContent("floods", table, createNote(count > MAX_ROW_COUNT ? `These are the heaviest of ${formatCount(count)}.` : ""));
+}
+
+/** @param {Status} status */
+function renderSensitivity({ intake: { scan_sensitivity: sensitivity } }) {
+  if (!sensitivity) {
+    setContent("sensitivity", createNote("Unknown: no probe of unused IPv4 space has arrived."));
+    return;
+  }
+  const { packets_per_second, slow_packets_per_second, unused_ipv4_addresses, sampling_interval } = sensitivity;
+  const createRate = (/** @type {number} */ rate) => createElement("b", "", formatQuantity(rate, "pps"));
+  const slowParts = slow_packets_per_second ? [", or from ", createRate(slow_packets_per_second), " as a slow scan"] : [];
+  const sampling = sampling_interval < 1.5 ? "unsampled" : `sampled 1:${Math.round(sampling_interval)}`;
+  setContent("sensitivity",
+    createElement("p", "", "It reports a scanner of the whole IPv4 Internet from ", createRate(packets_per_second),
+      ...slowParts, "."),
+    createNote(`It monitors ${formatCount(unused_ipv4_addresses)} unused addresses, ${sampling}. `,
+      "More addresses, or a feed without sampling, lower that rate."));
 }
 
 /**

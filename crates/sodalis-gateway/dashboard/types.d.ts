@@ -8,6 +8,19 @@ export interface Evidence {
   vectors: string[];
 }
 
+export interface Origin {
+  asn: number | null;
+  as_name: string | null;
+  country: string | null;
+  tags: string[];
+}
+
+export interface Activity {
+  probed_ports: string[];
+  floods: { vector: string; min_packets_per_second: number }[];
+  spoofed_floods: string[];
+}
+
 export interface Source extends Evidence {
   prefix: string;
   hosts: string[];
@@ -35,16 +48,12 @@ export interface Epoch extends EpochSummary {
 
 export interface SourcePage extends EpochSummary {
   absent_members: string[];
-  activity: {
-    probed_ports: string[];
-    floods: { vector: string; min_packets_per_second: number }[];
-    spoofed_floods: string[];
-  };
+  activity: Activity;
   match_count: number;
-  sources: Source[];
+  sources: (Source & Origin)[];
 }
 
-export interface Entry extends Evidence {
+export interface Entry extends Evidence, Origin {
   prefix: string;
   action: "block" | "rate_limit" | "monitor";
   since: string;
@@ -77,6 +86,57 @@ export interface Releases {
   last_seen: string;
   epoch_count: number;
   evidence: Evidence;
+}
+
+export interface OwnSourcePage {
+  missing: { start: string; end: string }[];
+  match_count: number;
+  sources: (Releases & { prefix: string })[];
+}
+
+export interface OwnFlood {
+  destination: string;
+  vector: string;
+  first_seen: string;
+  packets_per_second: number;
+  bits_per_second: number;
+  spoofed: boolean;
+  shared: boolean | null;
+}
+
+export interface ChangeGroup {
+  time: string;
+  type: string;
+  count: number;
+  examples: { prefix: string | null; vector: string | null }[];
+}
+
+export interface Timeline {
+  step_seconds: number;
+  intervals: { start: string; listed_count: number; removed_count: number }[];
+  floods: { is_own: boolean; vector: string; start: string; end: string | null }[];
+  changes: ChangeGroup[];
+}
+
+export interface TrendTotals {
+  epochs: number;
+  releases: number;
+}
+
+export interface TrendSeries {
+  dimension: string;
+  key: string;
+  name: string | null;
+  step: "hour" | "day";
+  since: string;
+  points: (TrendTotals & { time: string; published_epochs: number })[];
+}
+
+export interface TrendRanking {
+  dimension: string;
+  published_epochs: number;
+  previous_published_epochs: number;
+  rows: (TrendTotals & { key: string; name: string | null; previous: TrendTotals })[];
 }
 
 export interface Explanation {
@@ -143,7 +203,14 @@ export interface Status {
   problems: { kind: string; message: string; is_critical: boolean }[];
   epochs: Epoch[];
   alarm_epochs: number[];
+  activity: Activity;
+  own_floods: { count: number; packets_per_second: number; bits_per_second: number; heaviest: OwnFlood[] };
+  own_source_count: number;
   own_sources: Source[];
+  last_event_id: number;
+  has_databases: boolean;
+  tags: string[];
+  reload: { error: string | null; restart_keys: string[] } | null;
   blocklist: BlocklistSummary | null;
   blocklist_impact: { seconds: number; packets: number; bytes: number; blocked_packets: number; blocked_bytes: number };
   blocklist_outputs: { path: string; updated: string | null; blocklist: BlocklistSummary | null; error: string | null }[];
@@ -154,7 +221,12 @@ export interface Status {
   intake: {
     collectors: Collector[];
     epoch: number | null;
-    evidence: { flooded_destinations: { prefix: string; vector: string; packets_per_second: number }[] };
+    scan_sensitivity: {
+      unused_ipv4_addresses: number;
+      sampling_interval: number;
+      packets_per_second: number;
+      slow_packets_per_second: number | null;
+    } | null;
   };
   detection_warnings: string[];
 }

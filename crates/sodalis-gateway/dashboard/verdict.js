@@ -6,6 +6,7 @@ import {
 } from "./dom.js";
 import { createExemptionButton } from "./exemptions.js";
 import { formatCount, formatDateTime, formatEvidence, formatLevel } from "./format.js";
+import { createOrigin } from "./origin.js";
 import { describeEnforcement } from "./private-view.js";
 import { createAddressLink, readView } from "./view.js";
 
@@ -15,6 +16,7 @@ import { createAddressLink, readView } from "./view.js";
 const MAX_NEIGHBOR_COUNT = 5;
 /** Matches what is meant as a whole address or prefix, and not as its leading part. */
 const COMPLETE_SEARCH = /^(\d+(\.\d+){3}|[\da-f:]*::[\da-f:.]*|[\da-f]+(:[\da-f]+){7})(\/\d+)?$/i;
+const SLOW_SCAN_NOTE = "A slow scan is found once in each long window, so it stays listed until its next turn.";
 const ACTIONS = {
   block: "block, which drops all its traffic",
   rate_limit: "rate limit, for its reflected traffic only",
@@ -63,9 +65,11 @@ function describePolicy(explanation, status) {
   if (entry) {
     return [
       createElement("h3", "bad", entry.prefix === host ? `${host} is listed` : `${host} is listed as ${entry.prefix}`),
+      createParagraph(createOrigin(entry)),
       createParagraph(`Action: ${ACTIONS[entry.action]} (${describeEnforcement(status)}).`),
       createParagraph(`Since ${formatDateTime(entry.since)}, until ${formatDateTime(entry.expires)} unless it recurs.`),
       createParagraph(`Why: ${formatLevel(entry.min_members)} members reported ${formatEvidence(entry)}.`),
+      createNote(entry.kinds.includes("slow_scan") ? SLOW_SCAN_NOTE : ""),
       createNote(entry.spoofable ? "Another sender may have spoofed this address." : ""),
       createExemptionButton(host, "add"),
     ];

@@ -123,7 +123,9 @@ impl GatewayConfig {
         self.blocklist.validate_fields()?;
         self.enrichment.validate_fields()?;
         self.blocklist.check_enrichment(&self.enrichment)?;
-        self.webhooks.iter().try_for_each(|webhook| webhook.parse_host().map(drop))?;
+        for (webhook, number) in self.webhooks.iter().zip(1..) {
+            webhook.validate_fields().with_context(|| format!("[[webhooks]] number {number}"))?;
+        }
         let (retention, expiry_seconds) = (self.retention, self.blocklist.expiry_seconds);
         ensure!(
             retention.get_duration().as_secs() >= expiry_seconds,

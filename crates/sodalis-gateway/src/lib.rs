@@ -48,7 +48,7 @@ use tokio::sync::watch;
 pub use abstention::AbstentionCause;
 pub use clock::SharedClock;
 pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
-pub use frontend::{Frontend, WebhookSettings};
+pub use frontend::{Frontend, PreparedReceivers, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
 use health::ResultHealth;

@@ -17,10 +17,12 @@ mod tables;
 mod tests;
 
 pub use addresses::{
-    AddressHistory, AddressIndex, DailyReleases, PrefixReleases, ReleaseCounts, Releases,
+    AddressHistory, AddressIndex, DailyReleases, PrefixReleases, RangeReleases, ReleaseCounts,
+    Releases,
 };
 pub use events::{
-    Change, Event, EventBatch, EventCursor, EventId, EventLog, EventType, RemovalReason,
+    Change, Event, EventBatch, EventCursor, EventId, EventLog, EventType, OwnFlood, OwnFloodUpdate,
+    RemovalReason,
 };
 pub use own_reports::{ListValue, OwnReports};
 pub use snapshot::{SNAPSHOT_FILE, save_snapshot};

@@ -19,7 +19,7 @@ use sodalis_sketch::{Activity, Source};
 use crate::database::Database;
 use crate::events::Tracker;
 use crate::tables::{read_metadata, write_metadata};
-use crate::{AddressIndex, EventId, EventLog, OwnReports, snapshot};
+use crate::{AddressIndex, EventId, EventLog, OwnFloodUpdate, OwnReports, snapshot};
 
 /// When the file system created the file in which the store was last used.
 pub(crate) const CREATION_TIME_KEY: &str = "creation time";
@@ -159,6 +159,19 @@ impl Store {
                     self.check_generation(generation)?;
                     self.database.is_rebuilding.store(false, Ordering::Relaxed);
                     Ok(())
+                })?;
+            }
+            Ok(tracker.progress.last_id)
+        })
+    }
+
+    /// Appends the events of the member's own floods. Returns the log's last id.
+    pub fn record_own_floods(&self, update: &OwnFloodUpdate, now: Timestamp) -> Result<EventId> {
+        self.use_tracker(|tracker, generation| {
+            tracker.record_own_floods(update, now);
+            if tracker.has_changes() {
+                self.commit_in_generation(generation, |transaction| {
+                    tracker.write_changes(transaction, Timestamp::MIN)
                 })?;
             }
             Ok(tracker.progress.last_id)

@@ -37,6 +37,11 @@ impl GatewayArguments {
         let config = GatewayConfig::read_file(&self.config)?;
         Ok(send_request(&config, method, path, body)?.with_config().read_json()?)
     }
+
+    /// Returns the body of a successful `GET` request.
+    pub fn open_response(&self, path: &str) -> anyhow::Result<Body> {
+        send_request(&GatewayConfig::read_file(&self.config)?, Method::GET, path, None::<&()>)
+    }
 }
 
 /// Returns the body of a successful response.

@@ -127,7 +127,7 @@ export async function showFailures({ page, proxy, waitForText, signIn, runStep }
   await signIn();
   await waitForText("#alerts", /output \S+list is not being applied: false ended with exit status: 1/);
   await waitForText("#figures", "an output is failing");
-  await waitForText("#alerts", "own addresses: 45.0.3.4/32 (telnet scan)");
+  await waitForText("#situation", /own hosts\s*1 reported by others\s*45\.0\.3\.4\/32 telnet scan/);
 
   for (const [mode, expected] of /** @type {const} */ ([
     ["bad-gateway", "its proxy answers with HTTP status 502"],
@@ -268,4 +268,90 @@ export async function showGroups({ page, waitForText, signIn }) {
   groups = { a: { ...healthy, has_leader: false }, b: healthy, c: healthy };
   await waitForText("#groups .bad", "group a: without a leader");
   await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+/**
+ * Asserts that the page needs no horizontal scrolling, and that the first screen has `selector`.
+ * @param {Context["page"]} page
+ * @param {string} selector
+ */
+async function assertFitsScreen(page, selector) {
+  const box = await page.locator(selector).boundingBox();
+  assert(box && box.y >= 0 && box.y + box.height <= (page.viewportSize()?.height ?? 0), JSON.stringify(box));
+  assert(await page.evaluate(() => [...document.querySelectorAll("html, .card")].every(
+    (element) => element.scrollWidth <= element.clientWidth)));
+}
+
+/** @param {Context} context */
+export async function followFloods({ page, proxy, waitForText, signIn, runStep }) {
+  await page.setViewportSize({ width: 360, height: 740 });
+  await signIn();
+  await waitForText("#situation", /This member\s*Unknown.*Several members\s*No shared flood/);
+  await runStep("flood");
+  await waitForText("#situation .bad", /This member\s*Flooded now\s*198\.18\.\d\.0\/24 ntp, [\d.]+ Mpps.*And 2 more/);
+  await waitForText("#situation .warning", /Several members\s*Flooded now\s*syn, at least 100 kpps/);
+  await waitForText("#floods", /198\.18\.0\.0\/24\s*ntp.*Gbit\/s.*UTC\s*no/);
+  await assertFitsScreen(page, "#situation");
+  assert.match(await page.title(), /^Flooded/);
+
+  await waitForText("#timeline", /This member: ntp.*Several members: syn.*UTC.*08:00.*30 new entries.*0 removed/);
+  await waitForText("#changes", /This member flooded 198\.18\.\d\.0\/24 ntp.*Listed 11\.0\.0\.1\/32.* and 27 more/);
+  await page.getByRole("link", { name: "15 minutes" }).click();
+  await waitForText("#timeline .time-axis", "07:55");
+  await waitForText("#latency .time-axis", "08:00");
+
+  // An old answer must not pass for the present one.
+  proxy.mode = "reset";
+  await waitForText("#situation", /This member\s*Unknown\s*The gateway does not answer/);
+  proxy.mode = "forward";
+  await runStep("end flood");
+  await waitForText("#situation", /This member\s*Not flooded.*Several members\s*Unknown\s*The newest epoch is failed/);
+  await waitForText("#changes", "Own flood ended");
+  await runStep("withhold");
+  await waitForText("#contributors", /m03 window gap.*Window gap: the member lacked records earlier/);
+  await waitForText("#figures", "with a window gap (recently lacked records)");
+}
+
+/** @param {Context} context */
+export async function exportOwnHosts({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#situation", "150 reported by others");
+  await page.getByRole("link", { name: "List and export the reported hosts" }).click();
+  await waitForText("#page", "1–12 of 150");
+  await waitForText("#sources", /45\.0\.0\.1\/32\s*telnet scan\s*3\+\s*1\s*2027-01-15 08:00:00 UTC/);
+  await page.fill("#search", "45.0.2");
+  await page.selectOption("#since", "All retained");
+  await waitForText("#page", "1–12 of 50");
+  /** @param {string} selector */
+  const downloadLines = async (selector) => {
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click(selector)]);
+    return (await readFile(await download.path(), "utf8")).trim().split("\n");
+  };
+  assert.equal((await downloadLines("#export")).length, 51);
+  await page.getByLabel("Contact address for X-ARF").fill("abuse@example.net");
+  const reports = (await downloadLines("#export-xarf")).map((line) => JSON.parse(line));
+  assert.deepEqual([reports.length, reports[0].reporter.contact], [50, "abuse@example.net"]);
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.evaluate(() => scrollTo(0, 0));
+  await assertFitsScreen(page, "#situation");
+}
+
+/** @param {Context} context */
+export async function searchByOrigin({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#sources", /11\.0\.1\.0\/24.*DE AS64500 Example Net cloud research/);
+  await waitForText("#sources", "AS64501 =cmd|\"A\", <script>alert(1)</script>");
+  assert.equal(await page.locator("main script").count(), 0);
+  await page.getByRole("link", { name: "AS64500" }).first().click();
+  await waitForText("#page", "1–3 of 3");
+  assert.equal(await page.inputValue("#asn"), "64500");
+  await page.getByRole("link", { name: "Blocklist" }).click();
+  await page.selectOption("#tag", "research");
+  await waitForText("#page", "1–2 of 2");
+  await page.fill("#country", "de");
+  await waitForText("#page", "1–1 of 1");
+  await page.evaluate(() => location.assign("#search=11.0.2.1"));
+  await waitForText("#verdict", /is listed.*AS64501 =cmd/);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#export")]);
+  assert.match(await readFile(await download.path(), "utf8"), /,64501,"'=cmd/);
 }

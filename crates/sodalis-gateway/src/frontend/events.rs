@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use jiff::Timestamp;
 use serde::Deserialize;
 use sodalis_history::{EventId, EventLog, EventType, Store};
 use sodalis_host::Host;
@@ -20,8 +21,40 @@ pub struct EventFeed {
 #[derive(Deserialize)]
 pub struct EventHeader {
     pub id: EventId,
+    pub time: Timestamp,
     #[serde(rename = "type")]
     pub event_type: EventType,
+}
+
+/// Selects events by their type.
+#[derive(Clone)]
+pub struct TypeFilter {
+    /// Each type with the JSON text that its events contain.
+    types: Vec<(EventType, String)>,
+}
+
+impl TypeFilter {
+    pub fn new(types: &[EventType]) -> Self {
+        let add_text = |&it: &EventType| (it, format!(r#""type":"{}""#, it.get_name()));
+        Self { types: types.iter().map(add_text).collect() }
+    }
+
+    /// Returns the selected events among `lines`. It parses none if their text rules all out.
+    pub fn select_events<'a>(
+        &self,
+        lines: &'a str,
+    ) -> serde_json::Result<Vec<(EventHeader, &'a str)>> {
+        let mut events = Vec::new();
+        if self.types.iter().any(|(_, text)| lines.contains(text)) {
+            for line in lines.lines() {
+                let header: EventHeader = serde_json::from_str(line)?;
+                if self.types.iter().any(|&(event_type, _)| event_type == header.event_type) {
+                    events.push((header, line));
+                }
+            }
+        }
+        Ok(events)
+    }
 }
 
 impl EventFeed {
@@ -42,6 +75,10 @@ impl EventFeed {
         self.last_id.subscribe()
     }
 
+    pub fn get_last_id(&self) -> EventId {
+        *self.last_id.borrow()
+    }
+
     /// Returns whether the log has recorded a confirmed list since the start. Until then it may be
     /// an old or a new one, from which a reader must not start again.
     pub fn is_current(&self) -> bool {
@@ -53,6 +90,7 @@ impl EventFeed {
         let _ = self.is_current.subscribe().wait_for(|is_current| *is_current).await;
     }
 
+    /// Two tasks append, so the ids may be announced out of order. Any change wakes the readers.
     pub(super) fn announce_last_id(&self, id: EventId) {
         self.last_id.send_if_modified(|last_id| std::mem::replace(last_id, id) != id);
     }

@@ -3,13 +3,14 @@
 
 mod events;
 mod lost_events;
+mod own_floods;
 mod own_sources;
 mod past_lists;
+mod receivers;
 mod recent_results;
 mod timeline;
 mod updates;
 mod value;
-mod webhook;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,7 +18,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -28,14 +28,17 @@ use sodalis_protocol::ledger::EpochResult;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-pub(crate) use self::events::{EventFeed, EventHeader};
+pub(crate) use self::events::{EventFeed, EventHeader, TypeFilter};
+pub(crate) use self::own_floods::OwnFloodSummary;
+use self::own_floods::OwnFloods;
 pub(crate) use self::own_sources::OwnSource;
 use self::own_sources::OwnSources;
+use self::receivers::Receivers;
+pub(crate) use self::receivers::WebhookHealth;
+pub use self::receivers::{PreparedReceivers, WebhookSettings};
 pub(crate) use self::timeline::EpochStatistics;
 use self::timeline::Timeline;
 use self::value::ValueMeter;
-pub use self::webhook::WebhookSettings;
-pub(crate) use self::webhook::{Webhook, WebhookHealth};
 use crate::blocklist::BlocklistService;
 use crate::metrics::add_metric;
 use crate::results::ResultError;
@@ -44,7 +47,7 @@ use crate::{Gateway, GatewayConfig};
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The tasks of [`Frontend::run_tasks`] that run blocking jobs, besides outputs and webhooks.
-const BLOCKING_TASK_COUNT: usize = 8;
+const BLOCKING_TASK_COUNT: usize = 9;
 
 /// The state behind the HTTP API.
 pub struct Frontend {
@@ -60,7 +63,8 @@ pub struct Frontend {
     pub(crate) value_meter: ValueMeter,
     pub(crate) timeline: Timeline,
     pub(crate) own_sources: OwnSources,
-    pub(crate) webhooks: Vec<Webhook>,
+    pub(crate) own_floods: OwnFloods,
+    pub(crate) receivers: Receivers,
     /// The error of each operation that is being retried.
     pub(crate) storage_errors: Mutex<BTreeMap<&'static str, String>>,
     storage_error_count: Counter,
@@ -99,7 +103,8 @@ impl Frontend {
             value_meter: ValueMeter::new(registry),
             timeline: Timeline::new(registry),
             own_sources: OwnSources::new(&config.address_space, registry),
-            webhooks: Webhook::create_all(&config.webhooks, registry)?,
+            own_floods: OwnFloods::new(registry),
+            receivers: Receivers::new(PreparedReceivers::from_config(config)?, registry),
             storage_errors: Mutex::default(),
             storage_error_count: add_metric(
                 registry,
@@ -115,10 +120,9 @@ impl Frontend {
     pub async fn run_tasks(self: Arc<Self>) -> Infallible {
         // Each task has one blocking job at a time, so those that wait for a disk stop no other.
         let thread_count = BLOCKING_TASK_COUNT
-            + self.webhooks.len()
+            + self.receivers.list_health().len()
             + self.blocklist.get_policy().settings.outputs.len();
         let run_all = async move {
-            let webhooks = self.webhooks.iter().map(|webhook| webhook.deliver_events(&self));
             tokio::select! {
                 never = self.follow_recent_results() => never,
                 never = self.blocklist.apply_expiries() => never,
@@ -127,7 +131,9 @@ impl Frontend {
                 never = self.blocklist.update_outputs() => never,
                 never = self.update_store() => never,
                 never = self.measure_value() => never,
-                Some(never) = async { join_all(webhooks).await.pop() } => never,
+                never = self.follow_own_floods() => never,
+                never = self.store_own_floods() => never,
+                never = self.run_receivers() => never,
             }
         };
         sodalis_host::run_at_low_priority("frontend", thread_count, run_all).await

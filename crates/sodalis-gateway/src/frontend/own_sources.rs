@@ -1,6 +1,7 @@
 //! The alert about released sources in the member's own address space.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ const MAX_SOURCE_COUNT: usize = 100;
 
 pub struct OwnSources {
     /// Aggregated, so that a source inside the space lies inside one prefix.
-    space: Vec<IpNet>,
+    space: Mutex<Arc<[IpNet]>>,
     /// By host, or by /24 or /48 if the result names no host.
     recent: Mutex<BTreeMap<IpNet, OwnSource>>,
     /// The last releasing epoch of every unexpired source, also beyond [`MAX_SOURCE_COUNT`].
@@ -40,8 +41,8 @@ pub struct OwnSource {
 impl OwnSources {
     pub fn new(address_space: &[IpNet], registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("gateway");
-        Self {
-            space: IpNet::aggregate(&address_space.to_vec()),
+        let own_sources = Self {
+            space: Mutex::default(),
             recent: Mutex::default(),
             last_epochs: Mutex::default(),
             count_gauge: add_metric(
@@ -50,7 +51,19 @@ impl OwnSources {
                 "Released sources in this member's space",
             ),
             prefix_gauges: add_metric(registry, "own_source_listed", "1 for each of those sources"),
-        }
+        };
+        own_sources.set_address_space(address_space);
+        own_sources
+    }
+
+    /// Applies to later results.
+    pub fn set_address_space(&self, address_space: &[IpNet]) {
+        *self.space.lock() = IpNet::aggregate(&address_space.to_vec()).into();
+    }
+
+    /// Returns the member's prefixes, sorted and disjoint.
+    pub fn get_address_space(&self) -> Arc<[IpNet]> {
+        self.space.lock().clone()
     }
 
     /// Returns the member's hosts in `result`, each with its evidence and its source. A source without
@@ -59,7 +72,7 @@ impl OwnSources {
         &self,
         result: &'a EpochResult,
     ) -> impl Iterator<Item = (IpNet, Evidence, &'a Source)> {
-        self.space.iter().flat_map(|&space| {
+        self.get_address_space().to_vec().into_iter().flat_map(|space| {
             let sources = find_overlapping(&result.sources, space, |source| source.prefix).iter();
             let released = sources.flat_map(|source| {
                 let whole = source.hosts.is_empty().then(|| (source.prefix, source.into()));
@@ -92,6 +105,10 @@ impl OwnSources {
             recent.insert(prefix, OwnSource { epoch, source });
         }
         self.count_gauge.set(last_epochs.len() as i64);
+    }
+
+    pub fn count_recent(&self) -> usize {
+        self.last_epochs.lock().len()
     }
 
     pub fn list_recent(&self) -> Vec<OwnSource> {

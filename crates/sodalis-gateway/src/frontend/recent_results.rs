@@ -66,6 +66,7 @@ impl Frontend {
             if entry.epoch >= self.get_window_start()
                 && let Some(result) = self.wait_in_window("the dashboard", &entry, load).await
             {
+                self.own_floods.add_result(&result);
                 self.own_sources.add_result(&result, self.blocklist.get_window_start(entry.epoch));
                 self.timeline.add_result(
                     self.gateway.summarize_entry(&entry),

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use jiff::Timestamp;
 use serde::Deserialize;
-use sodalis_history::{EventBatch, EventCursor, EventId};
+use sodalis_history::{EventBatch, EventCursor, EventId, EventType};
 use tokio::time::timeout;
 
 use super::Api;
@@ -17,13 +17,27 @@ use super::search::parse_time_parameter;
 use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
 use crate::Frontend;
 use crate::clock::convert_to_timestamp;
-use crate::frontend::{EventFeed, EventHeader};
+use crate::frontend::{EventFeed, EventHeader, TypeFilter};
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
     after: Option<EventId>,
     since: Option<String>,
+    until: Option<String>,
+    /// Names, separated by commas.
+    #[serde(rename = "type")]
+    types: Option<String>,
+}
+
+impl EventQuery {
+    fn parse_types(&self) -> ApiResult<TypeFilter> {
+        let Some(names) = &self.types else { return Ok(TypeFilter::new(&EventType::ALL)) };
+        let types = names.split(',').map(|name| serde_json::from_value(name.trim().into()));
+        let types: Vec<_> = (types.collect::<Result<_, _>>())
+            .map_err(|error| ApiError::from_invalid_request(format!("type has an {error}")))?;
+        Ok(TypeFilter::new(&types))
+    }
 }
 
 /// Reads the log in order, and fails if events that the reader needs are deleted or lost.
@@ -48,8 +62,7 @@ impl EventReader {
             {
                 return Ok(reader);
             }
-            let catch_up = timeout(LOAD_TIMEOUT, feed.wait_until_current()).await;
-            catch_up.map_err(|_| ApiError::from_unavailability("the event log is catching up"))?;
+            wait_for_log(feed).await?;
         }
         Self::open_at_position(feed, query.after, since).await
     }
@@ -81,6 +94,11 @@ impl EventReader {
     }
 }
 
+pub(super) async fn wait_for_log(feed: &EventFeed) -> ApiResult<()> {
+    let catch_up = timeout(LOAD_TIMEOUT, feed.wait_until_current()).await;
+    catch_up.map_err(|_| ApiError::from_unavailability("the event log is catching up"))
+}
+
 fn describe_gap(position: String) -> ApiError {
     let cause = format!(
         "events {position} are no longer retained; discard the state that the earlier ones built, \
@@ -93,15 +111,31 @@ pub async fn list_events(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Response> {
+    let until = parse_time_parameter("until", query.until.as_deref(), &api.frontend.gateway)?;
+    let filter = query.parse_types()?;
+    let is_filtered = until.is_some() || query.types.is_some();
+    let is_in_period = move |header: &EventHeader| until.is_none_or(|until| header.time < until);
     let mut reader = EventReader::open_at_query(&api.frontend, query).await?;
     let last_id = reader.feed.use_log(|log| log.read_last_id()).await;
     let last_id = last_id.map_err(ApiError::from_unavailability)?;
     Ok(stream_response(JSON_LINES, |body| async move {
         while reader.cursor.after_id < last_id
             && let EventBatch { lines, .. } = reader.read_batch().await?
-            && !lines.is_empty()
+            && let Some(last_line) = lines.lines().next_back()
         {
-            body.send_bytes(lines).await?;
+            if !is_filtered {
+                body.send_bytes(lines).await?;
+                continue;
+            }
+            let events = filter.select_events(&lines)?.into_iter();
+            let events = events.take_while(|(header, _)| is_in_period(header));
+            let chunk = String::from_iter(events.flat_map(|(_, line)| [line, "\n"]));
+            if !chunk.is_empty() {
+                body.send_bytes(chunk).await?;
+            }
+            if !is_in_period(&serde_json::from_str(last_line)?) {
+                break;
+            }
         }
         Ok(())
     }))
@@ -113,6 +147,10 @@ pub async fn stream_events(
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let query = EventQuery { after: parse_last_event_id(&headers)?.or(query.after), ..query };
+    if query.until.is_some() {
+        return Err(ApiError::from_invalid_request("a stream does not end, so it takes no until"));
+    }
+    let filter = query.parse_types()?;
     let permit = api.budget.admit_stream()?;
     let reader = match EventReader::open_at_query(&api.frontend, query.clone()).await {
         Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, _)) if !api.frontend.events.is_current() => {
@@ -131,13 +169,14 @@ pub async fn stream_events(
         };
         let (_permit, mut appends) = (permit, reader.feed.watch_last_id());
         loop {
-            let mut chunk = Vec::new();
-            for line in reader.read_batch().await?.lines.lines() {
-                write!(
-                    chunk,
-                    "id: {}\ndata: {line}\n\n",
-                    serde_json::from_str::<EventHeader>(line)?.id
-                )?;
+            let (mut chunk, batch) = (Vec::new(), reader.read_batch().await?);
+            let events = filter.select_events(&batch.lines)?;
+            for (header, line) in &events {
+                write!(chunk, "id: {}\ndata: {line}\n\n", header.id)?;
+            }
+            // An id without data makes a client resume after the events that the filter drops.
+            if !batch.lines.is_empty() && events.last().is_none_or(|it| it.0.id != batch.last_id) {
+                write!(chunk, "id: {}\n\n", batch.last_id)?;
             }
             match chunk.is_empty() {
                 true => body.keep_alive_until(appends.changed()).await??,

@@ -102,13 +102,21 @@ pub async fn get_history(
     Path(text): Path<String>,
 ) -> ApiResult<Json<AddressHistory>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
+    use_history(&api, read_history(&api.frontend, prefix)).await.map(Json)
+}
+
+/// Runs `read` once the history is complete, and while no other lookup runs.
+pub(super) async fn use_history<T>(
+    api: &Api,
+    read: impl Future<Output = ApiResult<T>>,
+) -> ApiResult<T> {
     let mut is_loaded = api.frontend.is_history_loaded.subscribe();
     if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_ok() {
         let _guard = api.lookup_lock.lock().await;
-        let history = read_history(&api.frontend, prefix).await?;
+        let output = read.await?;
         // A rebuild may have started since.
         if *is_loaded.borrow() {
-            return Ok(Json(history));
+            return Ok(output);
         }
     }
     Err(ApiError::from_unavailability("the history is still being read from the ledger"))

@@ -14,6 +14,7 @@ mod epochs;
 mod error;
 mod events;
 mod explain;
+mod own_sources;
 mod preconditions;
 mod rendering;
 mod response_cache;
@@ -23,6 +24,8 @@ mod sources;
 mod status;
 mod streaming;
 mod submissions;
+mod timeline;
+mod xarf;
 
 use std::sync::Arc;
 
@@ -54,6 +57,7 @@ struct Api {
     documents: Arc<documents::DocumentCache>,
     renderings: Arc<blocklist::SharedRenderings>,
     bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
+    event_summary: Arc<tokio::sync::Mutex<timeline::EventSummary>>,
     /// Admits one address lookup at a time, because each may read many results.
     lookup_lock: Arc<tokio::sync::Mutex<()>>,
     /// Admits one snapshot at a time, because each has a thread and keeps old pages in use.
@@ -85,6 +89,7 @@ pub async fn serve_api(
         documents: Default::default(),
         renderings: Default::default(),
         bouncers: Default::default(),
+        event_summary: Default::default(),
         lookup_lock: Default::default(),
         snapshot_lock: Default::default(),
     };
@@ -104,6 +109,8 @@ pub async fn serve_api(
         .route("/v1/stream", as_event_stream(get(epochs::stream_epochs)))
         .route("/v1/events", get(events::list_events))
         .route("/v1/events/stream", as_event_stream(get(events::stream_events)))
+        .route("/v1/timeline", get(timeline::get_timeline))
+        .route("/v1/own-sources", get(own_sources::export_own_sources))
         .route("/v1/submissions/{epoch}", without_parameters(get(submissions::get_submission)))
         .route("/v1/alarms", without_parameters(get(submissions::list_alarms)))
         .route("/v1/blocklist/entries", get(blocklist::search_entries))

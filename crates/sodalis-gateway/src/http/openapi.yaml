@@ -107,6 +107,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/afterEvent"
         - $ref: "#/components/parameters/since"
+        - { name: until, in: query, description: "Only events before this time, in the forms of `since`.", schema: { type: string } }
+        - $ref: "#/components/parameters/eventTypes"
       responses:
         "200":
           description: The events.
@@ -121,11 +123,72 @@ paths:
         - { name: Last-Event-ID, in: header, schema: { type: integer, minimum: 0 } }
         - $ref: "#/components/parameters/afterEvent"
         - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/eventTypes"
       responses:
         "200":
           description: Each `data` is an Event.
           content: { text/event-stream: { schema: { type: string } } }
         "410": { $ref: "#/components/responses/eventsDeleted" }
+        default: { $ref: "#/components/responses/error" }
+  /v1/timeline:
+    get:
+      operationId: getTimeline
+      summary: A summary of the newest events, as the dashboard shows it
+      parameters:
+        - { name: seconds, in: query, schema: { type: integer, minimum: 1, maximum: 86400, default: 3600 } }
+        - name: step_seconds
+          in: query
+          description: It must divide `seconds` into at most 1,440 intervals.
+          schema: { type: integer, minimum: 1, default: 60 }
+      responses:
+        "200":
+          description: The summary.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [step_seconds, intervals, floods, changes]
+                properties:
+                  intervals: { type: array, items: { type: object, required: [start, listed_count, removed_count] } }
+                  floods:
+                    description: The periods with floods of each vector. An ongoing one has no `end`.
+                    type: array
+                    items: { type: object, required: [is_own, vector, start, end] }
+                  changes:
+                    description: The newest 50 runs of events with the same time and type.
+                    type: array
+                    items: { type: object, required: [time, type, count, examples] }
+        default: { $ref: "#/components/responses/error" }
+  /v1/own-sources:
+    get:
+      operationId: exportOwnSources
+      summary: The released hosts in this member's address space, in the order of their addresses
+      parameters:
+        - $ref: "#/components/parameters/since"
+        - { name: format, in: query, schema: { enum: [json, csv, xarf], default: json } }
+        - name: contact
+          in: query
+          description: The email address of the reporter in X-ARF reports.
+          schema: { type: string, default: abuse@example.com }
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/vector"
+        - $ref: "#/components/parameters/minMembers"
+        - $ref: "#/components/parameters/offset"
+        - { name: limit, in: query, description: By default there is none., schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: The hosts. X-ARF has one report of version 4 on each line.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [searched, missing, match_count, sources]
+                properties:
+                  sources: { type: array, items: { $ref: "#/components/schemas/Releases" } }
+            text/csv: { schema: { type: string } }
+            application/x-ndjson: { schema: { type: object } }
         default: { $ref: "#/components/responses/error" }
   /v1/stream:
     get:
@@ -448,12 +511,19 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [member, time, groups, epochs, own_sources, blocklist, intake]
+                required: [member, time, groups, epochs, own_floods, own_sources, blocklist, intake]
                 properties:
                   member: { type: string }
                   time: { type: string, format: date-time }
                   groups: { type: object, description: Reachability and live nodes by group. }
                   epochs: { type: array, items: { $ref: "#/components/schemas/Summary" } }
+                  own_floods:
+                    type: object
+                    required: [count, packets_per_second, bits_per_second, heaviest]
+                    properties:
+                      heaviest: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/OwnFlood" } }
+                  own_source_count: { type: integer }
+                  last_event_id: { type: integer, format: int64 }
                   own_sources: { type: array, items: { $ref: "#/components/schemas/Source" } }
                   blocklist: { anyOf: [{ $ref: "#/components/schemas/BlocklistSummary" }, { type: "null" }] }
                   blocklist_impact:
@@ -464,7 +534,7 @@ paths:
                     type: object
                     required: [entry_count, unreported_count, listed_first_count, median_lead_seconds]
                   blocklist_outputs: { type: array, items: { type: object, required: [path, updated, blocklist, error] } }
-                  webhooks: { type: array, items: { type: object, required: [name, error] } }
+                  webhooks: { type: array, items: { type: object, required: [name, error, checked] } }
                   problems: { type: array, items: { type: object, required: [kind, message, is_critical] } }
                   intake: { type: object, description: "Collectors, exporters and own evidence." }
         default: { $ref: "#/components/responses/error" }
@@ -498,6 +568,12 @@ components:
       schema: { type: string, pattern: "^([0-9]+|latest)$" }
       example: latest
     after: { name: after, in: query, description: An epoch., schema: { type: integer, minimum: 0 } }
+    eventTypes:
+      name: type
+      in: query
+      description: Event types, separated by commas.
+      schema: { type: string }
+      example: own_flood_started,own_flood_ended
     afterEvent: { name: after, in: query, description: An event id., schema: { type: integer, minimum: 0 } }
     since:
       name: since
@@ -723,16 +799,35 @@ components:
         prefix: { type: string, description: An address or a prefix. }
         reason: { type: string, minLength: 1, maxLength: 500 }
         expires_in_seconds: { type: [integer, "null"], minimum: 1, maximum: 4294967295 }
+    OwnFlood:
+      type: object
+      required: [destination, vector, first_seen, last_seen, packets_per_second, bits_per_second, spoofed, shared]
+      properties:
+        destination: { type: string }
+        vector: { type: string }
+        first_seen: { type: string, format: date-time }
+        last_seen: { type: string, format: date-time }
+        packets_per_second: { type: integer, format: int64 }
+        bits_per_second: { type: integer, format: int64 }
+        peak_packets_per_second: { type: integer, format: int64 }
+        peak_bits_per_second: { type: integer, format: int64 }
+        spoofed: { type: boolean }
+        shared:
+          type: [boolean, "null"]
+          description: Whether several members have had the vector during the flood; null without a published result.
     Event:
       type: object
-      description: A `source_listed` or `source_changed` also has the fields of a BlocklistEntry.
+      description: >-
+        A `source_listed` or `source_changed` also has the fields of a BlocklistEntry, and an
+        `own_flood_started` or `own_flood_ended` those of an OwnFlood.
       required: [id, time, epoch, type]
       properties:
         id: { type: integer, format: int64 }
         time: { type: string, format: date-time }
         epoch: { type: integer }
         type:
-          enum: [source_listed, source_changed, source_expired, flood_started, flood_ended, own_source_listed]
+          enum: [source_listed, source_changed, source_expired, flood_started, flood_ended, own_source_listed,
+                 own_flood_started, own_flood_ended]
         prefix: { type: string }
         reason: { enum: [expired, policy] }
         vector: { type: string }

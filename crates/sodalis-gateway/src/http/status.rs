@@ -8,14 +8,14 @@ use jiff::Timestamp;
 use serde::Serialize;
 use sodalis_blocklist::{BlocklistSummary, list_member_bands};
 use sodalis_collector::intake::IntakeStatus;
-use sodalis_history::ListValue;
+use sodalis_history::{EventId, ListValue};
 use sodalis_ledger::RetentionStatus;
 use sodalis_protocol::{Epoch, Name, PerGroup};
 use sodalis_sketch::Activity;
 
 use crate::Frontend;
 use crate::blocklist::{BlocklistImpact, OutputHealth};
-use crate::frontend::{EpochStatistics, OwnSource, WebhookHealth};
+use crate::frontend::{EpochStatistics, OwnFloodSummary, OwnSource, WebhookHealth};
 use crate::groups::GroupHealth;
 use crate::health::Problem;
 
@@ -36,7 +36,10 @@ pub struct GatewayStatus {
     /// Of the last of `epochs`.
     activity: Activity,
     alarm_epochs: Vec<Epoch>,
+    own_floods: OwnFloodSummary,
+    own_source_count: usize,
     own_sources: Vec<OwnSource>,
+    last_event_id: EventId,
     blocklist: Option<BlocklistSummary>,
     blocklist_impact: BlocklistImpact,
     blocklist_outputs: Vec<OutputHealth>,
@@ -72,7 +75,10 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         epochs,
         problems: gateway.list_problems(&frontend.intake),
         alarm_epochs: gateway.alarms.lock().keys().copied().collect(),
+        own_floods: frontend.own_floods.summarize_floods(),
+        own_source_count: frontend.own_sources.count_recent(),
         own_sources: frontend.own_sources.list_recent(),
+        last_event_id: frontend.events.get_last_id(),
         blocklist: frontend.blocklist.get_blocklist().map(|list| list.summary.clone()),
         blocklist_impact: frontend.blocklist.compute_impact(),
         blocklist_outputs: frontend.blocklist.list_output_health(),
@@ -81,7 +87,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
             .unwrap_or_else(|error| Some(error.to_string())),
         has_databases: policy.enrichment.settings.has_databases(),
         tags: policy.enrichment.settings.list_tags(),
-        webhooks: frontend.webhooks.iter().map(|webhook| webhook.get_health()).collect(),
+        webhooks: frontend.receivers.list_health(),
         retention: gateway.get_ledger().get_retention_status(),
         history_errors: frontend.storage_errors.lock().values().cloned().collect(),
         detection_warnings: intake.evidence.warnings.iter().map(ToString::to_string).collect(),

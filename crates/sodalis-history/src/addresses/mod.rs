@@ -21,7 +21,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
 pub(crate) use self::query::widen_to_source;
-pub use self::query::{AddressHistory, DailyReleases, PrefixReleases, Releases};
+pub use self::query::{AddressHistory, DailyReleases, PrefixReleases, RangeReleases, Releases};
 pub(crate) use self::segments::{SegmentWriter, StoredEvidence};
 use crate::database::Database;
 use crate::tables::{ADDRESS_BLOCKS, read_metadata, write_metadata};
@@ -73,12 +73,11 @@ struct PendingRows {
     missing_epochs: Vec<Range<Epoch>>,
 }
 
-/// What the index has about an address range.
-struct IndexedRows {
+/// What the index covers.
+struct IndexedEpochs {
     epochs: Range<Epoch>,
     /// The parts of `epochs` whose results were no longer available.
     missing_epochs: Vec<Range<Epoch>>,
-    rows_by_day: Vec<Vec<Row>>,
 }
 
 /// The pending rows, and the metadata of the file once it has them.
@@ -235,12 +234,24 @@ impl AddressIndex {
         self.timing.get_start_millis(epoch) / DAY_MILLIS
     }
 
-    fn read_days(&self, range: IpNet) -> Result<IndexedRows> {
-        let is_inside = |(prefix, _): &Row| range.contains(prefix);
+    /// Calls `visit_day` with each day's rows inside `ranges`, from `min_epoch` on. The ranges are
+    /// sorted and disjoint.
+    fn read_days(
+        &self,
+        ranges: &[IpNet],
+        min_epoch: Epoch,
+        mut visit_day: impl FnMut(Vec<Row>),
+    ) -> Result<IndexedEpochs> {
         let (pending_epochs, pending_missing, pending_rows) = {
             let pending = self.pending.lock();
-            let start = pending.rows.partition_point(|(prefix, _)| *prefix < range);
-            let rows = pending.rows[start..].iter().copied().take_while(is_inside);
+            let rows = ranges.iter().flat_map(|range| {
+                let start = pending.rows.partition_point(|(prefix, _)| prefix < range);
+                pending.rows[start..]
+                    .iter()
+                    .copied()
+                    .take_while(|(prefix, _)| range.contains(prefix))
+            });
+            let rows = rows.filter(|(_, counts)| counts.last_epoch >= min_epoch);
             (pending.epochs.clone(), pending.missing_epochs.clone(), Vec::from_iter(rows))
         };
         self.database.read_for_client(|transaction| {
@@ -257,19 +268,19 @@ impl AddressIndex {
                     epochs.start..pending_epochs.end
                 };
             }
-            let mut days = Vec::new();
             let last_day = self.get_day(epochs.end.get_previous().unwrap_or_default());
-            for day in self.get_day(epochs.start)..=last_day {
-                let rows = days.push_mut(segments::read_day(transaction, day, range)?);
+            for day in self.get_day(epochs.start.max(min_epoch.min(epochs.end)))..=last_day {
+                let mut rows = segments::read_day(transaction, day, ranges, min_epoch)?;
                 if let Some(additions) = pending_rows.take_if(|_| day == last_day) {
-                    merge_sorted(rows, additions, ReleaseCounts::merge_newer);
+                    merge_sorted(&mut rows, additions, ReleaseCounts::merge_newer);
                 }
+                visit_day(rows);
             }
             missing_epochs.iter_mut().for_each(|missing| {
                 *missing = missing.start.max(epochs.start)..missing.end.min(epochs.end)
             });
             missing_epochs.retain(|missing| !missing.is_empty());
-            Ok(IndexedRows { epochs, missing_epochs, rows_by_day: days })
+            Ok(IndexedEpochs { epochs, missing_epochs })
         })
     }
 }

@@ -1,4 +1,4 @@
-//! The history of one address or prefix.
+//! The history of one address or prefix, and the released hosts of an address space.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
-use super::{AddressIndex, IndexedRows, ReleaseCounts, Row};
+use super::{AddressIndex, IndexedEpochs, ReleaseCounts, Row};
 use crate::merge_sorted;
 
 const MAX_LISTED_HOST_COUNT: usize = 100;
@@ -40,7 +40,15 @@ pub struct AddressHistory {
     pub neighbors: Vec<PrefixReleases>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// The released hosts inside some prefixes. The periods are those of [`AddressHistory`].
+pub struct RangeReleases {
+    pub searched: Option<Range<Timestamp>>,
+    pub missing: Vec<Range<Timestamp>>,
+    /// In ascending order. A /24 or /48 stands for its hosts if no result has named any.
+    pub hosts: Vec<PrefixReleases>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Releases {
     /// The start of `first_epoch`.
     pub first_seen: Timestamp,
@@ -57,7 +65,7 @@ pub struct DailyReleases {
     pub releases: Releases,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PrefixReleases {
     pub prefix: IpNet,
     #[serde(flatten)]
@@ -105,14 +113,13 @@ impl AddressIndex {
     /// `prefix` must pass [`AddressHistory::check_prefix`].
     pub fn read_history(&self, prefix: IpNet) -> Result<AddressHistory> {
         let prefix = limit_length(prefix, 32, 64);
-        let IndexedRows { epochs, missing_epochs, rows_by_day } =
-            self.read_days(widen_to_source(prefix))?;
         let (mut totals, mut days) = (Vec::new(), Vec::new());
-        for rows in rows_by_day {
-            let inside = rows.iter().filter(|row| prefix.contains(&row.0));
-            days.extend(inside.map(|row| row.1).reduce(merge_concurrent));
-            merge_sorted(&mut totals, rows, ReleaseCounts::merge_newer);
-        }
+        let IndexedEpochs { epochs, missing_epochs } =
+            self.read_days(&[widen_to_source(prefix)], Epoch(0), |rows| {
+                let inside = rows.iter().filter(|row| prefix.contains(&row.0));
+                days.extend(inside.map(|row| row.1).reduce(merge_concurrent));
+                merge_sorted(&mut totals, rows, ReleaseCounts::merge_newer);
+            })?;
         let enclosing_source =
             totals.first().filter(|row| row.0.prefix_len() < prefix.prefix_len());
         let all_hosts = totals.iter().filter(|row| widen_to_source(row.0) != row.0);
@@ -126,13 +133,10 @@ impl AddressIndex {
             let releases = self.describe_counts(counts);
             DailyReleases { date: Offset::UTC.to_datetime(releases.first_seen).date(), releases }
         };
-        let get_period = |epochs: Range<Epoch>| {
-            self.get_start_time(epochs.start)..self.get_start_time(epochs.end)
-        };
         Ok(AddressHistory {
             prefix,
-            searched: (!epochs.is_empty()).then(|| get_period(epochs)),
-            missing: missing_epochs.into_iter().map(get_period).collect(),
+            searched: (!epochs.is_empty()).then(|| self.get_period(epochs)),
+            missing: missing_epochs.into_iter().map(|epochs| self.get_period(epochs)).collect(),
             total: total.map(|counts| self.describe_counts(counts)),
             days: days.into_iter().map(describe_day).collect(),
             enclosing_source: enclosing_source.map(|row| self.describe_row(row)),
@@ -141,6 +145,31 @@ impl AddressIndex {
             neighbor_count: neighbors.len(),
             neighbors: self.describe_most_recent(neighbors),
         })
+    }
+
+    /// Returns the hosts inside `ranges` that `min_epoch` or a later one has released. Their counts
+    /// can include earlier epochs of the segment of `min_epoch`. The ranges are sorted and disjoint.
+    pub fn list_hosts(&self, ranges: &[IpNet], min_epoch: Epoch) -> Result<RangeReleases> {
+        let mut totals = Vec::new();
+        let add_day = |rows| merge_sorted(&mut totals, rows, ReleaseCounts::merge_newer);
+        let IndexedEpochs { epochs, missing_epochs } =
+            self.read_days(ranges, min_epoch, add_day)?;
+        let describe_epochs = |epochs: Range<Epoch>| {
+            (min_epoch < epochs.end && !epochs.is_empty())
+                .then(|| self.get_period(epochs.start.max(min_epoch)..epochs.end))
+        };
+        let next_prefixes = totals.iter().skip(1).map(|row| Some(row.0)).chain([None]);
+        let hosts = (totals.iter().zip(next_prefixes))
+            .filter(|(row, next)| next.is_none_or(|next| !row.0.contains(&next)));
+        Ok(RangeReleases {
+            searched: describe_epochs(epochs),
+            missing: missing_epochs.into_iter().filter_map(describe_epochs).collect(),
+            hosts: hosts.map(|(row, _)| self.describe_row(row)).collect(),
+        })
+    }
+
+    fn get_period(&self, epochs: Range<Epoch>) -> Range<Timestamp> {
+        self.get_start_time(epochs.start)..self.get_start_time(epochs.end)
     }
 
     fn get_start_time(&self, epoch: Epoch) -> Timestamp {

@@ -2,13 +2,12 @@
 //! day, in compressed blocks. It is never rewritten, so its cost does not grow during the day.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
-use std::ops::RangeBounds;
 
 use anyhow::Result;
 use ipnet::IpNet;
 use redb::{ReadTransaction, ReadableTable, Table, WriteTransaction};
 use serde::{Deserialize, Serialize};
-use sodalis_blocklist::Evidence;
+use sodalis_blocklist::{Evidence, find_overlapping};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::FlagSet;
 
@@ -108,22 +107,40 @@ impl<'a> SegmentWriter<'a> {
     }
 }
 
-/// Returns the rows inside `range`, merged over all segments of `day`.
-pub(super) fn read_day(snapshot: &ReadTransaction, day: u64, range: IpNet) -> Result<Vec<Row>> {
+/// Returns the rows inside `ranges` that end in `min_epoch` or later, merged over all segments of
+/// `day`. The ranges are sorted and disjoint. No block is decoded twice, however many there are.
+pub(super) fn read_day(
+    snapshot: &ReadTransaction,
+    day: u64,
+    ranges: &[IpNet],
+    min_epoch: Epoch,
+) -> Result<Vec<Row>> {
     let (table, mut day_rows) = (snapshot.open_table(ADDRESS_BLOCKS)?, Vec::new());
-    let keys = encode_prefix(range)..=encode_prefix(range.broadcast().into());
+    let is_selected = |(prefix, counts): &Row| {
+        let range = find_overlapping(ranges, *prefix, |range| *range).first();
+        counts.last_epoch >= min_epoch && range.is_some_and(|range| range.contains(prefix))
+    };
     let mut next_epoch = 0;
     while let Some(first_block) =
         ReadableTable::range(&table, (day, next_epoch, 0)..(day + 1, 0, 0))?.next()
     {
         let (first_epoch, mut rows) = (first_block?.0.value().1, Vec::new());
         next_epoch = first_epoch + 1;
-        for block in table.range((day, first_epoch, *keys.start())..(day, next_epoch, 0))? {
+        // Each day of an imported history is one segment, whose first epoch is 0.
+        if first_epoch > 0 && Epoch(first_epoch) + MAX_PENDING_EPOCH_COUNT <= min_epoch {
+            continue;
+        }
+        let (mut remaining, mut next_key) = (ranges, 0);
+        while let Some(&range) = remaining.first()
+            && let start = (day, first_epoch, encode_prefix(range).max(next_key))
+            && let Some(block) = table.range(start..(day, next_epoch, 0))?.next()
+        {
             let (key, bytes) = block?;
-            rows.append(&mut decode_block(bytes.value(), Epoch(first_epoch), &keys)?);
-            if key.value().2 >= *keys.end() {
-                break;
-            }
+            let block = decode_block(bytes.value(), Epoch(first_epoch))?;
+            rows.extend(block.into_iter().filter(is_selected));
+            next_key = key.value().2 + 1;
+            let is_read = |range: &IpNet| encode_prefix(range.broadcast().into()) < next_key;
+            remaining = &remaining[remaining.partition_point(is_read)..];
         }
         merge_sorted(&mut day_rows, rows, ReleaseCounts::merge_newer);
     }
@@ -144,26 +161,20 @@ pub(super) fn read_newest_rows(
         if rows.len() >= max_count || first_epoch + MAX_PENDING_EPOCH_COUNT <= min_epoch {
             break;
         }
-        let block = decode_block(bytes.value(), first_epoch, &..)?;
+        let block = decode_block(bytes.value(), first_epoch)?;
         rows.extend(block.into_iter().filter(|(_, counts)| counts.last_epoch >= min_epoch));
     }
     Ok(rows)
 }
 
-fn decode_block(
-    bytes: &[u8],
-    segment_epoch: Epoch,
-    keys: &impl RangeBounds<u128>,
-) -> Result<Vec<Row>> {
-    let (mut key, mut rows) = (0, Vec::new());
-    for StoredRow { key_increment, epoch_offsets, epoch_count, evidence } in decode_rows(bytes)? {
+fn decode_block(bytes: &[u8], segment_epoch: Epoch) -> Result<Vec<Row>> {
+    let mut key = 0;
+    let decode_row = |StoredRow { key_increment, epoch_offsets, epoch_count, evidence }| {
         key += key_increment;
-        if keys.contains(&key) {
-            let [first_epoch, last_epoch] = epoch_offsets.map(|offset| segment_epoch + offset);
-            let counts =
-                ReleaseCounts { first_epoch, last_epoch, epoch_count, evidence: evidence.into() };
-            rows.push((decode_prefix(key)?, counts));
-        }
-    }
-    Ok(rows)
+        let [first_epoch, last_epoch] = epoch_offsets.map(|offset| segment_epoch + offset);
+        let counts =
+            ReleaseCounts { first_epoch, last_epoch, epoch_count, evidence: evidence.into() };
+        Ok((decode_prefix(key)?, counts))
+    };
+    decode_rows(bytes)?.into_iter().map(decode_row).collect()
 }

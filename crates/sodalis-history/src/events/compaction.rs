@@ -91,6 +91,7 @@ impl Tracker {
     fn list_open_ids(&self) -> Vec<EventId> {
         let source_ids = self.entries.iter().flat_map(|entry| [entry.listed_id, entry.changed_id]);
         let flood_ids = self.progress.floods.values().map(|flood| flood.id);
+        let flood_ids = flood_ids.chain(self.own_floods.values().map(|&(id, _)| id));
         let mut ids = Vec::from_iter(source_ids.filter(|&id| id != 0).chain(flood_ids));
         ids.sort_unstable();
         ids

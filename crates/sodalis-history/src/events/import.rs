@@ -31,6 +31,7 @@ impl Tracker {
         }
         self.apply_replayed_changes(changes);
         (self.unstored.has_changed_entries, self.unstored.has_changed_own_sources) = (true, true);
+        self.unstored.has_changed_own_floods = true;
         self.mark_loss(now);
         database.commit_change(|transaction| self.write_changes(transaction, Timestamp::MIN))
     }
@@ -43,7 +44,10 @@ impl Tracker {
         if id != progress.last_id + 1 {
             progress.deleted_millis = progress.deleted_millis.max(time.as_millisecond());
         }
-        progress.next_epoch = progress.next_epoch.max(Some(epoch + 1));
+        // The epoch of an own flood may have had no result yet.
+        if !matches!(event.change, Change::OwnFloodStarted(_) | Change::OwnFloodEnded(_)) {
+            progress.next_epoch = progress.next_epoch.max(Some(epoch + 1));
+        }
         (progress.next_listed_epoch, progress.imported_id) = (progress.next_epoch, id);
         match event.change {
             Change::FloodStarted { vector, .. } => {
@@ -54,6 +58,12 @@ impl Tracker {
             }
             Change::OwnSourceListed { prefix, .. } => {
                 self.own_sources.insert(prefix, epoch);
+            }
+            Change::OwnFloodStarted(flood) => {
+                self.own_floods.insert(flood.get_key(), (id, flood));
+            }
+            Change::OwnFloodEnded(flood) => {
+                self.own_floods.remove(&flood.get_key());
             }
             _ => {}
         }

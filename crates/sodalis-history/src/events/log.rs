@@ -60,8 +60,14 @@ impl EventLog {
         })
     }
 
-    /// Returns the position up to which `consumer` has acknowledged events.
-    pub fn read_cursor(&self, consumer: &str) -> Result<EventCursor> {
+    /// Returns the position after the last event.
+    pub fn find_end_cursor(&self) -> Result<EventCursor> {
+        let Progress { last_id, loss_id, .. } = self.database.read_snapshot(read_progress)?;
+        Ok(EventCursor { after_id: last_id, compacted_id: last_id, loss_id })
+    }
+
+    /// Returns the position up to which `consumer` has acknowledged events, unless it is new.
+    pub fn read_cursor(&self, consumer: &str) -> Result<Option<EventCursor>> {
         self.database
             .read_snapshot(|snapshot| read_metadata(snapshot, &format!("cursor {consumer}")))
     }

@@ -4,6 +4,7 @@ mod compaction;
 mod cursor;
 mod import;
 mod log;
+mod own_floods;
 mod sources;
 mod storage;
 mod tracker;
@@ -18,6 +19,7 @@ use sodalis_sketch::Vector;
 
 pub use self::cursor::{EventBatch, EventCursor};
 pub use self::log::EventLog;
+pub use self::own_floods::{OwnFlood, OwnFloodUpdate};
 pub(crate) use self::tracker::Tracker;
 pub(crate) use self::version2::convert_format_2;
 
@@ -58,9 +60,11 @@ pub enum Change {
         #[serde(flatten)]
         evidence: Evidence,
     },
+    OwnFloodStarted(OwnFlood),
+    OwnFloodEnded(OwnFlood),
 }
 
-/// The `type` of a [`Change`].
+/// The `type` of a [`Change`]. The names of webhooks' cursors depend on the order.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventType {
@@ -70,6 +74,26 @@ pub enum EventType {
     FloodStarted,
     FloodEnded,
     OwnSourceListed,
+    OwnFloodStarted,
+    OwnFloodEnded,
+}
+
+impl EventType {
+    pub const ALL: [Self; 8] = [
+        Self::SourceListed,
+        Self::SourceChanged,
+        Self::SourceExpired,
+        Self::FloodStarted,
+        Self::FloodEnded,
+        Self::OwnSourceListed,
+        Self::OwnFloodStarted,
+        Self::OwnFloodEnded,
+    ];
+
+    /// Returns the name used in JSON.
+    pub fn get_name(self) -> String {
+        serde_json::json!(self).as_str().unwrap_or_default().to_owned()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

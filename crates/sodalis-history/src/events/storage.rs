@@ -21,6 +21,7 @@ const CHECKPOINT_SEQUENCE: &str = "entries";
 /// Each current entry's expiry, in seconds after [`Progress::expiry_base_second`].
 const EXPIRY_SEQUENCE: &str = "expiries";
 const OWN_SOURCE_SEQUENCE: &str = "own sources";
+const OWN_FLOOD_SEQUENCE: &str = "own floods";
 const MIN_EVENTS_PER_CHECKPOINT: usize = 4096;
 
 pub(super) fn read_progress(snapshot: &ReadTransaction) -> Result<Progress> {
@@ -34,6 +35,7 @@ impl Tracker {
         let mut tracker =
             Self { stored_progress: progress.clone(), progress, entries, ..Self::default() };
         tracker.own_sources = read_sequence(snapshot, OWN_SOURCE_SEQUENCE)?.into_iter().collect();
+        tracker.own_floods = read_sequence(snapshot, OWN_FLOOD_SEQUENCE)?.into_iter().collect();
         let (batches, mut changes) = (snapshot.open_table(BATCHES)?, ReplayedChanges::new());
         for batch in
             ReadableTable::range(&batches, (Excluded(tracker.progress.checkpoint_id), Unbounded))?
@@ -77,6 +79,7 @@ impl Tracker {
             withdrawn_bans,
             has_changed_entries,
             has_changed_own_sources,
+            has_changed_own_floods,
         } = std::mem::take(&mut self.unstored);
         for Batch { ids, time, lines } in batches {
             transaction
@@ -101,6 +104,9 @@ impl Tracker {
         }
         if has_changed_own_sources {
             write_sequence(transaction, OWN_SOURCE_SEQUENCE, self.own_sources.iter())?;
+        }
+        if has_changed_own_floods {
+            write_sequence(transaction, OWN_FLOOD_SEQUENCE, self.own_floods.iter())?;
         }
         if self.is_compaction_due(transaction, retention_start)? {
             self.compact_log(transaction, retention_start)?;

@@ -11,7 +11,7 @@ use sodalis_protocol::Epoch;
 use sodalis_sketch::{Activity, Flag, Vector};
 
 use super::sources::AnnouncedEntry;
-use super::{Change, Event, EventId};
+use super::{Change, Event, EventId, OwnFlood};
 use crate::tables::compress_bytes;
 use crate::{EpochFindings, EpochUpdate};
 
@@ -36,6 +36,8 @@ pub(crate) struct Tracker {
     pub(super) entries: Vec<AnnouncedEntry>,
     /// The last epoch that released each of the member's own sources.
     pub(super) own_sources: BTreeMap<IpNet, Epoch>,
+    /// The member's own ongoing floods, each with the id of its start.
+    pub(super) own_floods: BTreeMap<(IpNet, Vector), (EventId, OwnFlood)>,
     pub(super) unstored: UnstoredChanges,
     /// Whether the last event is from an earlier process, which may have served further ones.
     pub needs_new_ids: bool,
@@ -87,6 +89,7 @@ pub(super) struct UnstoredChanges {
     pub withdrawn_bans: Vec<SentBan>,
     pub has_changed_entries: bool,
     pub has_changed_own_sources: bool,
+    pub has_changed_own_floods: bool,
 }
 
 pub(super) struct Batch {

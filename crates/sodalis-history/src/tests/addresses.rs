@@ -98,3 +98,30 @@ fn stored_rows_of_both_families_are_found_at_every_block_boundary() {
         assert_eq!(store.addresses.read_history(range.parse().unwrap()).unwrap().host_count, 1100);
     }
 }
+
+#[test]
+fn hosts_of_many_ranges_are_listed_once_across_blocks_and_segments() {
+    let directory = TempDir::new().unwrap();
+    let store = open_with_retention(&directory, 240);
+    let create_prefix = |index: u32, length| {
+        ipnet::IpNet::new_assert(std::net::Ipv4Addr::from_bits((11 << 24) + index).into(), length)
+    };
+    let create_source = |index: u32| {
+        let hosts = [1, 200].map(|octet| create_prefix(256 * index + octet, 32));
+        Source::new(create_prefix(256 * index, 24), 3, Attributes::default()).with_hosts(hosts)
+    };
+    for (offset, source_count) in [(0, 2000), (1, 1500), (2, 10)] {
+        let sources = Vec::from_iter((0..source_count).map(create_source));
+        index_sources(&store, Epoch(FIRST_EPOCH + offset), &sources);
+    }
+    // The lower half of every third /24.
+    let ranges = Vec::from_iter((0..700).map(|index| create_prefix(768 * index, 25)));
+    for (offset, expected_count) in [(0, 667), (1, 500), (2, 4), (3, 0)] {
+        let hosts = store.addresses.list_hosts(&ranges, Epoch(FIRST_EPOCH + offset)).unwrap().hosts;
+        let expected = (0..expected_count).map(|index| create_prefix(768 * index + 1, 32));
+        assert!(hosts.iter().map(|host| host.prefix).eq(expected), "offset={offset}");
+        assert!(
+            hosts.first().is_none_or(|it| u64::from(it.releases.counts.epoch_count) == 3 - offset)
+        );
+    }
+}

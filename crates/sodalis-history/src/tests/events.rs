@@ -386,3 +386,39 @@ fn loss_in_the_compacted_part_of_format_2_is_still_refused() {
     assert_eq!([-5, 10, 25].map(has_cursor), [true, false, true]);
     assert_eq!(record_hosts(&store, 0..3, 40), last_id);
 }
+
+#[test]
+fn start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end() {
+    let flood = OwnFlood {
+        destination: "198.18.0.0/24".parse().unwrap(),
+        vector: sodalis_sketch::Vector::Ntp,
+        first_seen: get_time(0),
+        last_seen: get_time(10),
+        packets_per_second: 1,
+        bits_per_second: 1,
+        peak_packets_per_second: 1,
+        peak_bits_per_second: 1,
+        spoofed: false,
+        shared: None,
+    };
+    let record_floods = |store: &Store, ongoing, ended, is_complete, seconds| {
+        let update = OwnFloodUpdate { epoch: Epoch(9), ongoing, ended, is_complete };
+        store.record_own_floods(&update, get_time(seconds)).unwrap();
+        Vec::from_iter(read_events(store, 0).into_iter().map(|event| event.change))
+    };
+    let (start, end) = (Change::OwnFloodStarted(flood), Change::OwnFloodEnded(flood));
+    let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = open_store(&directory);
+    // The first flood has ended while the store could not be written.
+    let expected = [start.clone(), end.clone(), start.clone()];
+    assert_eq!(record_floods(&store, vec![flood], vec![flood], true, 10), expected);
+    record_hosts(&store, 0..1, 20);
+    store.remove_events_before(get_time(20)).unwrap();
+    assert_eq!(read_events(&store, 0)[0].change, start);
+
+    write_backup(&restored_directory, &read_events(&store, 0)[..1]);
+    let store = open_store(&restored_directory);
+    assert_eq!(store.import_events(get_time(30)).unwrap().next_epoch, None);
+    assert_eq!(record_floods(&store, vec![], vec![], false, 40), expected[..1]);
+    assert_eq!(record_floods(&store, vec![], vec![], true, 50), [start, end]);
+}

@@ -11,6 +11,7 @@ mod explain;
 mod gateway;
 mod group;
 mod keys;
+mod own_sources;
 mod recovery;
 mod sample;
 mod status;
@@ -30,6 +31,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Show why an address is or is not in a gateway's blocklist
     Explain(explain::Arguments),
+    /// Export the hosts in a member's address space that results have released
+    OwnSources(own_sources::Arguments),
     /// Change or list the addresses that a gateway never blocks or reports
     Allowlist(allowlist::Arguments),
     /// Run a member's gateway
@@ -76,6 +79,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(arguments) => cluster::run_command(arguments),
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Allowlist(arguments) => allowlist::run_command(arguments),
+        Command::OwnSources(arguments) => own_sources::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),

@@ -12,9 +12,13 @@ use crate::support::{TestCluster, create_probes, wait_until};
 const RULES: &str = include_str!("../../../../deploy/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
 const TARGETS: [&str; 5] = ["a1", "a2", "m01", "m02", "m03"];
-/// They have a series only with a webhook, a separate collector or a released own host.
-const OPTIONAL_METRICS: [&str; 3] =
-    ["sodalis_webhook_failing", "sodalis_intake_collector_up", "sodalis_gateway_own_source_listed"];
+/// They have a series only with a webhook, a separate collector, a released own host or a flood.
+const OPTIONAL_METRICS: [&str; 4] = [
+    "sodalis_webhook_failing",
+    "sodalis_intake_collector_up",
+    "sodalis_gateway_own_source_listed",
+    "sodalis_gateway_own_flood_packets_per_second",
+];
 
 struct Prometheus {
     url: String,

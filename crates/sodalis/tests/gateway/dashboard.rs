@@ -7,6 +7,9 @@ use std::process::{Command, Stdio};
 use sodalis_generator::FlowRecord;
 use sodalis_sketch::{Activity, Findings, Flood, Vector};
 
+use crate::enrichment;
+use crate::own_floods::{create_shared_flood, run_until_flooded};
+use crate::own_sources::create_own_scanners;
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
 
@@ -18,7 +21,7 @@ fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&TestGatewa
         .and_then(|()| find_program("node"))
         .and_then(|_| find_program("chromium"));
     let Some(browser) = browser else { return };
-    let gateway = TestGateway::start_gateway(settings);
+    let gateway = TestGateway::start_in(enrichment::create_directory(), settings);
     prepare(&gateway);
 
     let mut command = Command::new("node");
@@ -33,6 +36,8 @@ fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&TestGatewa
             "publish" => drop(gateway.publish_sources(create_scanners(30))),
             "withhold" => drop(gateway.withhold_epoch()),
             "fail" => drop(gateway.fail_epoch()),
+            "flood" => run_until_flooded(&gateway, 5, Some(&create_shared_flood(Vector::Syn))),
+            "end flood" => run_until_flooded(&gateway, 0, None),
             "wait" => gateway.set_time(FIRST_EPOCH, 3600),
             step => panic!("unknown step {step:?}"),
         }
@@ -137,4 +142,23 @@ fn lookup_without_a_gateway_does_not_show_the_previous_answer() {
 #[test]
 fn lost_node_and_one_missing_group_of_four_are_warnings() {
     run_scenario("showGroups", "", publish_three_epochs);
+}
+
+#[test]
+fn first_screen_of_a_phone_and_the_timeline_follow_floods() {
+    run_scenario("followFloods", "", |gateway| {
+        gateway.publish_sources(create_scanners(30));
+    });
+}
+
+#[test]
+fn own_hosts_are_listed_and_exported() {
+    run_scenario("exportOwnHosts", "", |gateway| {
+        gateway.publish_sources([create_own_scanners(3), create_scanners(30)].concat());
+    });
+}
+
+#[test]
+fn origins_are_text_and_can_be_searched() {
+    run_scenario("searchByOrigin", enrichment::SETTINGS, enrichment::publish_scanners);
 }

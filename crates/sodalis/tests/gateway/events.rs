@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
 use sodalis_sketch::{Activity, Findings, Flood, Source, Vector};
 
+use crate::own_floods::create_shared_flood;
 use crate::support::*;
 
 pub fn fetch_events(gateway: &TestGateway, query: &str) -> Vec<Value> {
@@ -253,4 +254,47 @@ fn webhook_loses_no_event_to_a_failing_receiver_or_a_restart() {
     state.lock().unwrap().0 = StatusCode::NO_CONTENT;
     let expected = [0, 1, 2].map(|octet| format!("source_listed 11.0.{octet}.1/32"));
     assert_eq!(describe_events(&wait_for_deliveries(3)), expected);
+}
+
+#[test]
+fn events_are_filtered_by_type_and_time_and_summarized_in_the_timeline() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_findings(&Findings {
+        sources: create_scanners(300),
+        ..create_shared_flood(Vector::Ntp)
+    });
+    gateway.wait_for_store();
+    gateway.append_failed_epochs(70);
+    gateway.publish_sources(Vec::new());
+    gateway.wait_for_store();
+    gateway.publish_sources(Vec::new());
+    let all_events = wait_until("the flood has ended and the entries have expired", || {
+        Some(fetch_events(&gateway, "")).filter(|events| events.len() == 602)
+    });
+    let floods = fetch_events(&gateway, "type=flood_started,flood_ended");
+    assert_eq!(describe_events(&floods), ["flood_started ntp", "flood_ended ntp"]);
+    assert_eq!(fetch_events(&gateway, "until=2027-01-15T08:05:00Z"), all_events[..301]);
+    assert_eq!(fetch_events(&gateway, "since=2027-01-15T08:05:00Z&type=source_expired").len(), 300);
+    assert_eq!(fetch_events(&gateway, "until=2027-01-15T08:05:00Z&type=flood_ended").len(), 0);
+    for path in
+        ["events?type=flood", "events?until=soon", "events/stream?until=1h", "timeline?seconds=0"]
+    {
+        assert_eq!(gateway.fetch_response(&format!("/v1/{path}")).0, 400, "{path}");
+    }
+
+    // A filtered stream also tells its client to resume after the events that it drops.
+    let response = gateway.send_with_token("/v1/events/stream?type=flood_started", &[]);
+    let last_line = format!("id: {}", all_events[601]["id"]);
+    let lines = BufReader::new(response.into_body().into_reader()).lines().map(Result::unwrap);
+    let lines = lines.take_while(|line| *line != last_line);
+    assert_eq!(lines.filter(|line| line.starts_with("data:")).count(), 1);
+
+    let timeline = gateway.fetch_json("/v1/timeline?seconds=1800&step_seconds=600");
+    let intervals = timeline["intervals"].as_array().unwrap().iter();
+    let counts = intervals.map(|it| json!([it["start"], it["listed_count"], it["removed_count"]]));
+    let expected = [("07:50", 0, 0), ("08:00", 300, 0), ("08:10", 0, 300)]
+        .map(|(time, listed, removed)| json!([format!("2027-01-15T{time}:00Z"), listed, removed]));
+    assert_eq!(Vec::from_iter(counts), expected);
+    let period = json!({ "is_own": false, "vector": "ntp", "start": floods[0]["time"], "end": floods[1]["time"] });
+    assert_eq!(timeline["floods"], json!([period]));
 }

@@ -25,6 +25,9 @@ mod model;
 mod namespace;
 mod nftables;
 mod outputs;
+mod own_floods;
+mod own_sources;
+mod receivers;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restarts;

@@ -118,7 +118,7 @@ pub struct TestGateway {
     pub keys: TestConsortium,
     pub intake: Intake,
     gateway: Arc<Gateway>,
-    frontend: Arc<Frontend>,
+    pub frontend: Arc<Frontend>,
     consortium: watch::Sender<Arc<Consortium>>,
     /// The newest epoch that this instance has been given with findings.
     published_epoch: AtomicU64,
@@ -358,6 +358,29 @@ impl TestGateway {
         let epoch = self.keys.consortium.get_epoch_at(self.gateway.get_clock().get_unix_millis());
         self.set_time(epoch, 0);
         Arc::unwrap_or_clone(self.runtime.block_on(self.intake.close_epoch(epoch)).report)
+    }
+
+    /// Sends `records`, gives the current epoch the result `findings` or else fails it, and then
+    /// closes the member's own detection of that epoch.
+    pub fn run_epoch(&self, records: &[FlowRecord], findings: Option<&Findings>) {
+        self.send_records(records);
+        let next_epoch = self.gateway.get_ledger().get_head().next_epoch;
+        let now_millis = self.gateway.get_clock().get_unix_millis();
+        let epoch = self.keys.consortium.get_epoch_at(now_millis).max(next_epoch);
+        self.append_failed_epochs((epoch.0 - next_epoch.0) as usize);
+        match findings {
+            Some(findings) => self.publish_findings(findings),
+            None => self.fail_epoch(),
+        };
+        self.runtime.block_on(self.intake.close_epoch(epoch));
+    }
+
+    /// Waits until every receiver has its position in the event log.
+    pub fn wait_for_receivers(&self) {
+        wait_until("every receiver is ready", || {
+            let status = self.fetch_json("/v1/status");
+            status["webhooks"].as_array()?.iter().all(|it| it["checked"].is_string()).then_some(())
+        });
     }
 
     pub fn send_request(

@@ -1,0 +1,312 @@
+//! Follows the floods of this member. It reads the detector's evidence after the report has been
+//! built, and only the member's own API and receivers get what it derives.
+//!
+//! The metrics, the status and Alertmanager use the state in memory, so they work with a full disk.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+use sodalis_detect::FloodedDestination;
+use sodalis_history::{OwnFlood, OwnFloodUpdate};
+use sodalis_protocol::Epoch;
+use sodalis_protocol::config::Timing;
+use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_sketch::{Activity, FlagSet, Vector};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::Frontend;
+use crate::clock::convert_to_timestamp;
+use crate::metrics::add_metric;
+
+/// A flood ends once the detector has not listed it for this many epochs.
+const END_EPOCH_COUNT: u64 = 2;
+/// A result that is at most this many epochs older than a flood can show that it is shared.
+const MAX_RESULT_AGE_EPOCH_COUNT: u64 = 3;
+/// How long an announcement waits for the result of its epoch, which says whether a flood is shared.
+/// By then the epoch's upload has ended, so the announcement cannot delay it.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The limit for the status and the metrics of each flood. Events and the totals have none.
+const MAX_LISTED_COUNT: usize = 100;
+/// Bounds the memory while the store cannot be written.
+const MAX_UNSTORED_COUNT: usize = 100_000;
+
+type FloodGauges = Family<[(&'static str, String); 3], Gauge>;
+
+pub struct OwnFloods {
+    table: watch::Sender<FloodTable>,
+    count_gauge: Gauge,
+    packet_gauges: FloodGauges,
+    bit_gauges: FloodGauges,
+}
+
+/// The ongoing floods.
+#[derive(Clone, Default, Serialize)]
+pub struct OwnFloodSummary {
+    pub count: usize,
+    pub packets_per_second: u64,
+    pub bits_per_second: u64,
+    pub heaviest: Vec<OwnFlood>,
+}
+
+#[derive(Default)]
+struct FloodTable {
+    ongoing: BTreeMap<(IpNet, Vector), OngoingFlood>,
+    /// Those whose end has not been given to the store.
+    ended: VecDeque<OwnFlood>,
+    /// The epoch that the detector closed last.
+    closed_epoch: Epoch,
+    /// The newest epoch with a result of any status.
+    final_epoch: Epoch,
+    /// The newest published epoch, and the vectors that several members had in it.
+    shared_vectors: Option<(Epoch, FlagSet<Vector>)>,
+}
+
+struct OngoingFlood {
+    flood: OwnFlood,
+    first_epoch: Epoch,
+    /// The last epoch whose evidence listed it.
+    listed_epoch: Epoch,
+}
+
+/// Yields each closed epoch once its floods can be announced.
+pub(super) struct FloodFollower(watch::Receiver<FloodTable>);
+
+impl FloodTable {
+    fn add_evidence(&mut self, epoch: Epoch, destinations: &[FloodedDestination], timing: Timing) {
+        self.closed_epoch = epoch;
+        for destination in destinations {
+            let &FloodedDestination { prefix, vector, packets_per_second, bits_per_second, .. } =
+                destination;
+            let previous = self.ongoing.remove(&(prefix, vector));
+            let first_epoch = previous.as_ref().map_or(destination.last_epoch, |it| it.first_epoch);
+            let previous = previous.map(|it| it.flood);
+            let flood = OwnFlood {
+                destination: prefix,
+                vector,
+                first_seen: convert_to_timestamp(timing.get_start_millis(first_epoch)),
+                last_seen: convert_to_timestamp(timing.get_close_millis(destination.last_epoch)),
+                packets_per_second,
+                bits_per_second,
+                peak_packets_per_second: previous
+                    .map_or(0, |it| it.peak_packets_per_second)
+                    .max(packets_per_second),
+                peak_bits_per_second: previous
+                    .map_or(0, |it| it.peak_bits_per_second)
+                    .max(bits_per_second),
+                spoofed: destination.spoofed,
+                shared: previous.and_then(|it| it.shared),
+            };
+            self.ongoing
+                .insert((prefix, vector), OngoingFlood { flood, first_epoch, listed_epoch: epoch });
+        }
+        // The clock may have stepped back.
+        let has_ended = |it: &OngoingFlood| epoch.0.abs_diff(it.listed_epoch.0) >= END_EPOCH_COUNT;
+        let ended = self.ongoing.extract_if(.., |_, ongoing| has_ended(ongoing));
+        self.ended.extend(ended.map(|(_, ongoing)| ongoing.flood));
+        self.ended.drain(..self.ended.len().saturating_sub(MAX_UNSTORED_COUNT));
+        self.mark_shared_floods();
+    }
+
+    /// `activity` is `None` unless the epoch is published.
+    fn add_result(&mut self, epoch: Epoch, activity: Option<&Activity>) {
+        self.final_epoch = epoch;
+        if let Some(Activity { floods, spoofed_floods, .. }) = activity {
+            let vectors = floods.iter().map(|it| it.vector).chain(spoofed_floods.iter_flags());
+            self.shared_vectors = Some((epoch, vectors.collect()));
+            self.mark_shared_floods();
+        }
+    }
+
+    /// A result from before a flood cannot show that the other members are spared.
+    fn mark_shared_floods(&mut self) {
+        let Some((epoch, vectors)) = self.shared_vectors else { return };
+        for OngoingFlood { flood, first_epoch, .. } in self.ongoing.values_mut() {
+            if !vectors.contains_flag(flood.vector) {
+                flood.shared = flood.shared.or((epoch >= *first_epoch).then_some(false));
+            } else if epoch + MAX_RESULT_AGE_EPOCH_COUNT >= *first_epoch {
+                flood.shared = Some(true);
+            }
+        }
+    }
+
+    /// Leaves out the floods that started after `epoch`.
+    fn list_floods(&self, epoch: Epoch) -> Vec<OwnFlood> {
+        let started = self.ongoing.values().filter(|ongoing| ongoing.first_epoch <= epoch);
+        started.map(|ongoing| ongoing.flood).collect()
+    }
+
+    fn summarize_floods(&self) -> OwnFloodSummary {
+        let mut floods = self.list_floods(Epoch(u64::MAX));
+        floods.sort_by_key(|flood| Reverse(flood.packets_per_second));
+        let sum_rates = |get_rate: fn(&OwnFlood) -> u64| {
+            floods.iter().map(get_rate).fold(0, u64::saturating_add)
+        };
+        OwnFloodSummary {
+            count: floods.len(),
+            packets_per_second: sum_rates(|flood| flood.packets_per_second),
+            bits_per_second: sum_rates(|flood| flood.bits_per_second),
+            heaviest: floods.iter().take(MAX_LISTED_COUNT).copied().collect(),
+        }
+    }
+}
+
+impl OwnFloods {
+    pub fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("gateway");
+        Self {
+            table: watch::Sender::default(),
+            count_gauge: add_metric(registry, "own_floods", "Ongoing floods of this member"),
+            packet_gauges: add_metric(
+                registry,
+                "own_flood_packets_per_second",
+                "The packet rate of each of the heaviest of those floods",
+            ),
+            bit_gauges: add_metric(registry, "own_flood_bits_per_second", "Its bit rate"),
+        }
+    }
+
+    pub fn summarize_floods(&self) -> OwnFloodSummary {
+        self.table.borrow().summarize_floods()
+    }
+
+    pub fn add_result(&self, result: &EpochResult) {
+        let activity = (result.status == Status::Published).then_some(&result.activity);
+        self.update_table(|table| table.add_result(result.epoch, activity));
+    }
+
+    pub(super) fn follow_floods(&self) -> FloodFollower {
+        FloodFollower(self.table.subscribe())
+    }
+
+    fn update_table(&self, change: impl FnOnce(&mut FloodTable)) {
+        self.table.send_modify(change);
+        let OwnFloodSummary { count, heaviest, .. } = self.summarize_floods();
+        self.packet_gauges.clear();
+        self.bit_gauges.clear();
+        for flood in heaviest {
+            let labels = [
+                ("destination", flood.destination.to_string()),
+                ("vector", flood.vector.to_string()),
+                ("shared", flood.shared.map_or("unknown".to_owned(), |shared| shared.to_string())),
+            ];
+            let convert_rate = |rate: u64| rate.try_into().unwrap_or(i64::MAX);
+            self.packet_gauges.get_or_create(&labels).set(convert_rate(flood.packets_per_second));
+            self.bit_gauges.get_or_create(&labels).set(convert_rate(flood.bits_per_second));
+        }
+        self.count_gauge.set(count as i64);
+    }
+}
+
+impl FloodFollower {
+    /// Waits until the last closed epoch is not `previous`, and then for that epoch's result.
+    pub async fn wait_for_epoch(&mut self, previous: Epoch) -> Epoch {
+        let closed = self.0.wait_for(|table| table.closed_epoch != previous).await;
+        let epoch = closed.expect("the frontend outlives its tasks").closed_epoch;
+        let _ = timeout(RESULT_TIMEOUT, self.0.wait_for(|table| table.final_epoch >= epoch)).await;
+        epoch
+    }
+}
+
+impl Frontend {
+    pub(super) async fn follow_own_floods(&self) -> Infallible {
+        let mut evidence_watch = self.intake.watch_evidence();
+        loop {
+            let (epoch, evidence) = evidence_watch.borrow_and_update().clone();
+            if let Some(epoch) = epoch {
+                let timing = self.gateway.get_consortium().get_configuration(epoch).timing;
+                let destinations = &evidence.flooded_destinations;
+                self.own_floods
+                    .update_table(|table| table.add_evidence(epoch, destinations, timing));
+            }
+            evidence_watch.changed().await.expect("the intake outlives the frontend");
+        }
+    }
+
+    pub(super) async fn store_own_floods(&self) -> Infallible {
+        let (mut follower, mut epoch) = (self.own_floods.follow_floods(), Epoch::default());
+        let mut first_epoch = None;
+        loop {
+            epoch = follower.wait_for_epoch(epoch).await;
+            // A restart loses the flood window, and an exporter may report a long flow only once in it.
+            let consortium = self.gateway.get_consortium();
+            let configuration = consortium.get_configuration(epoch);
+            let window_count = u64::from(configuration.detection.flood_window_seconds)
+                / configuration.timing.epoch_seconds;
+            let elapsed_count = epoch.0.abs_diff(first_epoch.get_or_insert(epoch).0);
+            let is_complete = elapsed_count >= window_count + END_EPOCH_COUNT;
+            // An earlier event would hide that the disk is an old one.
+            self.events.wait_until_current().await;
+            let mut update = OwnFloodUpdate { epoch, is_complete, ..OwnFloodUpdate::default() };
+            self.own_floods.table.send_if_modified(|table| {
+                update.ongoing = table.list_floods(epoch);
+                update.ended = std::mem::take(&mut table.ended).into();
+                false
+            });
+            let (store, gateway) = (self.store.clone(), self.gateway.clone());
+            let record = move || store.record_own_floods(&update, gateway.get_time());
+            let last_id = self.retry_storage_job("store the member's floods", record).await;
+            self.events.announce_last_id(last_id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_sketch::Flood;
+
+    use super::*;
+
+    fn close_epoch(table: &mut FloodTable, epoch: u64, packet_rates: &[u64]) {
+        let create_destination = |&packets_per_second: &u64| FloodedDestination {
+            prefix: "198.18.0.0/24".parse().unwrap(),
+            vector: Vector::Ntp,
+            packets_per_second,
+            bits_per_second: 1000 * packets_per_second,
+            spoofed: false,
+            last_epoch: Epoch(epoch),
+        };
+        let destinations = Vec::from_iter(packet_rates.iter().map(create_destination));
+        table.add_evidence(Epoch(epoch), &destinations, Timing::default());
+    }
+
+    #[test]
+    fn flood_outlasts_one_absent_epoch_and_ends_with_its_peak_and_period() {
+        let mut table = FloodTable::default();
+        for (epoch, rates) in (100..).zip([&[5][..], &[9], &[], &[7], &[]]) {
+            close_epoch(&mut table, epoch, rates);
+            assert_eq!((table.ongoing.len(), table.ended.len()), (1, 0), "epoch={epoch}");
+        }
+        close_epoch(&mut table, 105, &[]);
+        assert_eq!(table.summarize_floods().count, 0);
+        let flood = table.ended[0];
+        assert_eq!([flood.packets_per_second, flood.peak_packets_per_second], [7, 9]);
+        assert_eq!([flood.first_seen, flood.last_seen].map(|it| it.as_second()), [1000, 1040]);
+    }
+
+    #[test]
+    fn flood_is_unshared_only_by_a_result_of_its_own_time() {
+        let floods = vec![Flood { vector: Vector::Ntp, min_packets_per_second: 100_000 }];
+        let (quiet, flooded) = (Activity::default(), Activity { floods, ..Activity::default() });
+        for (results, expected) in [
+            (vec![], None),
+            (vec![(99, Some(&quiet)), (100, None)], None),
+            (vec![(90, Some(&flooded))], None),
+            (vec![(99, Some(&flooded))], Some(true)),
+            (vec![(100, Some(&quiet))], Some(false)),
+            (vec![(100, Some(&quiet)), (101, Some(&flooded)), (102, Some(&quiet))], Some(true)),
+        ] {
+            let mut table = FloodTable::default();
+            close_epoch(&mut table, 100, &[5]);
+            results.iter().for_each(|&(epoch, activity)| table.add_result(Epoch(epoch), activity));
+            assert_eq!(table.summarize_floods().heaviest[0].shared, expected, "{results:?}");
+        }
+    }
+}

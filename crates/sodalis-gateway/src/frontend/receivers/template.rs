@@ -1,0 +1,125 @@
+//! Renders the body of a request from the `template` of a webhook.
+
+use anyhow::{Context, ensure};
+use minijinja::value::Serde;
+use minijinja::{Environment, Output, State, Value, context};
+use serde::de::IgnoredAny;
+use serde_json::json;
+use sodalis_history::{Event, EventType};
+
+use super::delivery::EventMessage;
+use super::sentences::{describe_change, join_sentences};
+
+const TEMPLATE_NAME: &str = "template";
+const VARIABLES: [&str; 4] = ["member", "text", "events", "compacted"];
+
+pub struct BodyTemplate(Box<Environment<'static>>);
+
+impl BodyTemplate {
+    /// Also renders an event of each of `types`, so that a mistake shows before the first flood.
+    pub fn compile_source(source: &str, types: &[EventType]) -> anyhow::Result<Self> {
+        let mut environment = Environment::new();
+        environment.set_formatter(write_escaped);
+        environment.add_template_owned(TEMPLATE_NAME, source.to_owned())?;
+        for name in environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false) {
+            ensure!(
+                VARIABLES.contains(&&*name) || environment.globals().any(|it| it.0 == name),
+                "template uses the variable {name}, expected one of {}",
+                VARIABLES.join(", ")
+            );
+        }
+        let template = Self(Box::new(environment));
+        let all_events = Vec::from_iter(types.iter().map(|&it| create_sample_event(it)));
+        for events in all_events.chunks(1).chain([&[&all_events[..]; 2].concat()[..]]) {
+            let message =
+                EventMessage { member: "m01".parse()?, has_gap: false, events: events.to_vec() };
+            template.render_body(&message)?;
+        }
+        Ok(template)
+    }
+
+    /// Returns `None` if there is nothing to send: no event, or a blank body.
+    pub fn render_body(&self, message: &EventMessage) -> anyhow::Result<Option<String>> {
+        let EventMessage { member, has_gap, events } = message;
+        if events.is_empty() {
+            return Ok(None);
+        }
+        let events: Vec<Event> =
+            events.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?;
+        let sentences = events.iter().map(|event| describe_change(&event.change));
+        let body = self.0.get_template(TEMPLATE_NAME)?.render(context! {
+            member => member.to_string(),
+            text => join_sentences(sentences, events.len()),
+            events => Value::from(Serde(&events)),
+            compacted => *has_gap,
+        })?;
+        if body.trim().is_empty() {
+            return Ok(None);
+        }
+        serde_json::from_str::<IgnoredAny>(&body)
+            .context("the body that template renders is not JSON; put each text between quotes")?;
+        Ok(Some(body))
+    }
+}
+
+/// Writes a number, a Boolean or `none` as JSON, and any other value as the inside of a JSON string.
+/// The result of `tojson` is marked as safe, and stays as it is.
+fn write_escaped(
+    output: &mut Output,
+    _: &mut State,
+    value: &Value,
+) -> Result<(), minijinja::Error> {
+    use minijinja::value::ValueKind::{Bool, None, Number};
+    let text = match value.kind() {
+        _ if value.is_safe() => value.to_string(),
+        Bool | None | Number => json!(value).to_string(),
+        _ => {
+            let quoted = json!(value.to_string()).to_string();
+            quoted[1..quoted.len() - 1].to_owned()
+        }
+    };
+    Ok(output.write_str(&text)?)
+}
+
+/// Has the fields of all types. Those of other types are dropped when it is parsed.
+fn create_sample_event(event_type: EventType) -> String {
+    let time = "2027-01-15T08:00:00Z";
+    let event = json!({
+        "id": 1, "time": time, "epoch": 1, "type": event_type,
+        "prefix": "192.0.2.1/32", "action": "block", "reason": "expired", "spoofable": true,
+        "first_epoch": 1, "last_epoch": 1, "since": time, "expires": time,
+        "min_members": 3, "min_packets": 1, "kinds": ["scan"], "vectors": [], "services": ["ssh"],
+        "vector": "ntp", "min_packets_per_second": 1, "spoofed": false, "shared": false,
+        "destination": "192.0.2.0/24", "first_seen": time, "last_seen": time,
+        "packets_per_second": 1, "bits_per_second": 1,
+        "peak_packets_per_second": 1, "peak_bits_per_second": 1,
+    });
+    event.to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn render_events(source: &str, event_count: usize) -> Option<serde_json::Value> {
+        let events = vec![create_sample_event(EventType::OwnFloodStarted); event_count];
+        let message = EventMessage { member: "m01".parse().unwrap(), has_gap: false, events };
+        let template = BodyTemplate::compile_source(source, &EventType::ALL).unwrap();
+        template.render_body(&message).unwrap().map(|body| body.parse().unwrap())
+    }
+
+    #[test]
+    fn values_stay_inside_their_json_string() {
+        let source =
+            r#"["{{ '", "\\' }}", {{ compacted }}, {{ events[0].id }}, {{ [member] | tojson }}]"#;
+        assert_eq!(render_events(source, 1), Some(json!(["\", \"\\", false, 1, ["m01"]])));
+    }
+
+    #[test]
+    fn text_of_many_events_is_short_and_a_blank_body_is_not_sent() {
+        let body = render_events(r#""{{ text }}""#, 2000).unwrap();
+        let text = body.as_str().unwrap();
+        assert!(text.len() < 2000 && text.ends_with("\nAnd 1992 more."), "{text}");
+        assert_eq!(render_events("{% if compacted %}{}{% endif %}\n", 1), None);
+    }
+}

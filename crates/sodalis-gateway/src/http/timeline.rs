@@ -1,0 +1,240 @@
+//! `/v1/timeline`: a summary of the newest events, for the dashboard. Each request adds the events
+//! since the previous one, so it costs nothing while nobody looks.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use axum::Json;
+use axum::extract::{Query, State};
+use ipnet::IpNet;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sodalis_history::{EventCursor, EventLog, EventType};
+use sodalis_sketch::Vector;
+
+use super::Api;
+use super::error::{ApiError, ApiResult};
+use super::events::wait_for_log;
+
+const MAX_SECONDS: i64 = 86_400;
+const MAX_INTERVAL_COUNT: i64 = 1440;
+const MAX_FLOOD_COUNT: usize = 1000;
+const MAX_CHANGE_COUNT: usize = 50;
+const MAX_EXAMPLE_COUNT: usize = 3;
+/// About 20 ms of work, after which other requests get the blocking thread.
+const BATCH_COUNT_PER_JOB: usize = 128;
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TimelineQuery {
+    seconds: i64,
+    step_seconds: i64,
+}
+
+impl Default for TimelineQuery {
+    fn default() -> Self {
+        Self { seconds: 3600, step_seconds: 60 }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Timeline {
+    step_seconds: i64,
+    intervals: Vec<Interval>,
+    floods: Vec<FloodPeriod>,
+    /// The newest first.
+    changes: Vec<ChangeGroup>,
+}
+
+#[derive(Serialize)]
+struct Interval {
+    start: Timestamp,
+    listed_count: u64,
+    removed_count: u64,
+}
+
+/// A period in which this member, or else several members, had floods with `vector`.
+#[derive(Clone, Serialize)]
+struct FloodPeriod {
+    is_own: bool,
+    vector: Vector,
+    start: Timestamp,
+    end: Option<Timestamp>,
+    /// The floods that have not ended. The member has one for each destination.
+    #[serde(skip)]
+    ongoing_count: usize,
+}
+
+/// Consecutive events with the same time and type.
+#[derive(Clone, Serialize)]
+struct ChangeGroup {
+    time: Timestamp,
+    #[serde(rename = "type")]
+    event_type: EventType,
+    count: u64,
+    examples: Vec<Subject>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Subject {
+    prefix: Option<IpNet>,
+    vector: Option<Vector>,
+}
+
+/// The fields of an event that the summary uses.
+#[derive(Deserialize)]
+struct EventFields {
+    time: Timestamp,
+    #[serde(rename = "type")]
+    event_type: EventType,
+    #[serde(alias = "destination")]
+    prefix: Option<IpNet>,
+    vector: Option<Vector>,
+    first_seen: Option<Timestamp>,
+    last_seen: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub struct EventSummary {
+    cursor: EventCursor,
+    /// By Unix second, the numbers of listed and of removed entries.
+    counts: BTreeMap<i64, [u64; 2]>,
+    floods: VecDeque<FloodPeriod>,
+    changes: VecDeque<ChangeGroup>,
+}
+
+impl EventSummary {
+    /// Returns `false` at the end of the log.
+    fn read_batches(&mut self, log: &EventLog) -> anyhow::Result<bool> {
+        for _ in 0..BATCH_COUNT_PER_JOB {
+            let batch = log.read_batch(self.cursor.after_id)?;
+            if !self.cursor.advance_past(&batch) {
+                *self = Self::default();
+            } else if batch.lines.is_empty() {
+                return Ok(false);
+            } else {
+                for line in batch.lines.lines() {
+                    self.add_event(&serde_json::from_str(line)?);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn add_event(&mut self, event: &EventFields) {
+        let &EventFields { time, event_type, prefix, vector, .. } = event;
+        match event_type {
+            EventType::SourceListed | EventType::SourceExpired => {
+                let index = usize::from(event_type == EventType::SourceExpired);
+                self.counts.entry(time.as_second()).or_default()[index] += 1;
+            }
+            EventType::FloodStarted | EventType::OwnFloodStarted => self.add_flood(event, true),
+            EventType::FloodEnded | EventType::OwnFloodEnded => self.add_flood(event, false),
+            EventType::SourceChanged | EventType::OwnSourceListed => {}
+        }
+        if self.changes.front().is_none_or(|it| (it.time, it.event_type) != (time, event_type)) {
+            self.changes.truncate(MAX_CHANGE_COUNT - 1);
+            self.changes.push_front(ChangeGroup {
+                time,
+                event_type,
+                count: 0,
+                examples: Vec::new(),
+            });
+            self.counts
+                .extract_if(..time.as_second() - 2 * MAX_SECONDS, |_, _| true)
+                .for_each(drop);
+        }
+        let group = &mut self.changes[0];
+        group.count += 1;
+        if group.examples.len() < MAX_EXAMPLE_COUNT {
+            group.examples.push(Subject { prefix, vector });
+        }
+    }
+
+    fn add_flood(&mut self, event: &EventFields, is_start: bool) {
+        let (Some(vector), is_own) = (event.vector, event.prefix.is_some()) else { return };
+        let is_ongoing = |it: &&mut FloodPeriod| {
+            (it.is_own, it.vector) == (is_own, vector) && it.ongoing_count > 0
+        };
+        match (self.floods.iter_mut().rfind(is_ongoing), is_start) {
+            (Some(period), true) => period.ongoing_count += 1,
+            (Some(period), false) => {
+                period.ongoing_count -= 1;
+                period.end = period.end.max(event.last_seen.or(Some(event.time)));
+            }
+            (None, true) => {
+                let start = event.first_seen.unwrap_or(event.time);
+                self.floods.push_back(FloodPeriod {
+                    is_own,
+                    vector,
+                    start,
+                    end: None,
+                    ongoing_count: 1,
+                });
+            }
+            (None, false) => {}
+        }
+        if self.floods.len() > MAX_FLOOD_COUNT {
+            let index = self.floods.iter().position(|period| period.ongoing_count == 0);
+            self.floods.remove(index.unwrap_or(0));
+        }
+    }
+
+    /// The last interval contains `now`.
+    fn create_timeline(&self, query: &TimelineQuery, now: Timestamp) -> Timeline {
+        let &TimelineQuery { seconds, step_seconds } = query;
+        let end_second = (now.as_second() / step_seconds + 1) * step_seconds;
+        let start_second = end_second - seconds;
+        let create_interval = |second: i64| {
+            let counts = self.counts.range(second..second + step_seconds).map(|(_, it)| it);
+            Interval {
+                start: Timestamp::from_second(second).unwrap_or_default(),
+                listed_count: counts.clone().map(|[listed, _]| listed).sum(),
+                removed_count: counts.map(|[_, removed]| removed).sum(),
+            }
+        };
+        let is_recent = |time: Timestamp| time.as_second() >= start_second;
+        let floods = self.floods.iter().map(|period| FloodPeriod {
+            end: period.end.filter(|_| period.ongoing_count == 0),
+            ..*period
+        });
+        Timeline {
+            step_seconds,
+            intervals: (start_second..end_second)
+                .step_by(step_seconds as usize)
+                .map(create_interval)
+                .collect(),
+            floods: floods.filter(|period| period.end.is_none_or(is_recent)).collect(),
+            changes: self.changes.iter().filter(|group| is_recent(group.time)).cloned().collect(),
+        }
+    }
+}
+
+pub async fn get_timeline(
+    State(api): State<Api>,
+    Query(query): Query<TimelineQuery>,
+) -> ApiResult<Json<Timeline>> {
+    let TimelineQuery { seconds, step_seconds } = query;
+    if !(1..=MAX_SECONDS).contains(&seconds)
+        || !(1..=seconds).contains(&step_seconds)
+        || seconds % step_seconds != 0
+        || seconds / step_seconds > MAX_INTERVAL_COUNT
+    {
+        return Err(ApiError::from_invalid_request(format!(
+            "seconds = {seconds} and step_seconds = {step_seconds}, expected at most {MAX_SECONDS} \
+             seconds in 1 to {MAX_INTERVAL_COUNT} whole steps"
+        )));
+    }
+    let feed = &api.frontend.events;
+    wait_for_log(feed).await?;
+    loop {
+        // The job holds the lock, so a client that disconnects loses none of its progress.
+        let mut summary = api.event_summary.clone().lock_owned().await;
+        let read =
+            move |log: &EventLog| summary.read_batches(log).map(|has_more| (has_more, summary));
+        let (has_more, summary) =
+            feed.use_log(read).await.map_err(ApiError::from_unavailability)?;
+        if !has_more {
+            return Ok(Json(summary.create_timeline(&query, api.frontend.gateway.get_time())));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The export of the member's own released hosts.
+
+use std::net::Ipv4Addr;
+
+use serde_json::{Value, json};
+use sodalis_protocol::Epoch;
+use sodalis_sketch::{Source, Vector};
+
+use crate::support::*;
+
+/// Returns scanners with 50 hosts in each of the first `source_count` /24s of 45.0.0.0/16.
+pub fn create_own_scanners(source_count: u8) -> Vec<Source> {
+    let create_own_scanner = |octet| {
+        let hosts = (1..=50).map(|index| std::net::IpAddr::from([45, 0, octet, index]).into());
+        let scanner = create_scanner(&Ipv4Addr::new(45, 0, octet, 1).to_string());
+        scanner.select_hosts(|_| false).with_hosts(hosts)
+    };
+    (0..source_count).map(create_own_scanner).collect()
+}
+
+/// Waits until the history has `epoch`.
+fn wait_for_history(gateway: &TestGateway, epoch: Epoch) {
+    let millis = gateway.keys.consortium.get_close_millis(epoch);
+    let end_time = json!(jiff::Timestamp::from_millisecond(millis as i64).unwrap());
+    wait_until("the history has the epoch", || {
+        (gateway.fetch_json("/v1/own-sources?limit=0")["searched"]["end"] == end_time).then_some(())
+    });
+}
+
+fn list_prefixes(gateway: &TestGateway, query: &str) -> Vec<String> {
+    let export = gateway.fetch_json(&format!("/v1/own-sources?{query}"));
+    let sources = export["sources"].as_array().unwrap().iter();
+    sources.map(|source| source["prefix"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn one_command_exports_10_000_hosts_in_each_format() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources([create_own_scanners(200), create_scanners(1000)].concat());
+    wait_for_history(&gateway, gateway.publish_sources(create_own_scanners(1)));
+
+    let csv = gateway.run_command("own-sources").unwrap();
+    let rows = Vec::from_iter(csv.split_terminator("\r\n"));
+    assert_eq!(
+        [rows[0], rows[1], rows[10_000]],
+        [
+            "prefix,first_seen,last_seen,epoch_count,min_members,min_packets,kinds,vectors,services",
+            "45.0.0.1/32,2027-01-15T08:00:00Z,2027-01-15T08:00:20Z,2,3,1000,scan,,telnet",
+            "45.0.199.50/32,2027-01-15T08:00:00Z,2027-01-15T08:00:10Z,1,3,1000,scan,,telnet",
+        ]
+    );
+    assert_eq!(rows.len(), 10_001);
+    let export: Value = gateway.run_command("own-sources --format json").unwrap().parse().unwrap();
+    assert_eq!(export["sources"].as_array().unwrap().len(), 10_000);
+
+    let arguments = "own-sources --format xarf --contact abuse+ids@example.net";
+    let text = gateway.run_command(arguments).unwrap();
+    let reports = Vec::from_iter(text.lines().map(|line| line.parse::<Value>().unwrap()));
+    let ids =
+        std::collections::BTreeSet::from_iter(reports.iter().map(|it| it["report_id"].as_str()));
+    assert_eq!(ids.len(), 10_000);
+    let contact =
+        json!({ "org": "m01", "contact": "abuse+ids@example.net", "domain": "example.net" });
+    for (name, expected) in [
+        ("source_identifier", json!("45.0.0.1")),
+        ("timestamp", json!("2027-01-15T08:00:20Z")),
+        ("threat_type", json!("port_scan")),
+        ("tags", json!(["kind:scan", "service:telnet"])),
+        ("reporter", contact),
+    ] {
+        assert_eq!(reports[0][name], expected, "{name}");
+    }
+    assert!(gateway.run_command(arguments).unwrap() == text, "a repeated export has other ids");
+}
+
+#[test]
+fn export_selects_by_time_and_evidence_and_has_no_address_of_a_neighbor() {
+    let gateway = TestGateway::start_gateway("");
+    let without_hosts = |host| create_scanner(host).select_hosts(|_| false);
+    // The member has 45.0.0.0/16 and 45.1.0.0/25.
+    let hosts = ["45.1.0.7/32", "45.1.0.200/32"].map(|host| host.parse().unwrap());
+    gateway.publish_sources(vec![
+        without_hosts("45.1.0.7").with_hosts(hosts),
+        without_hosts("45.0.3.4"),
+    ]);
+    // The first result is then in a stored segment, and the second in memory.
+    gateway.append_failed_epochs(400);
+    let epoch = gateway.publish_sources(vec![create_flooder("45.0.9.9", &[Vector::Ntp])]);
+    wait_for_history(&gateway, epoch);
+    for (query, expected) in [
+        ("", &["45.0.3.0/24", "45.0.9.9/32", "45.1.0.7/32"][..]),
+        ("since=2027-01-15T08:00:09Z&kind=scan", &["45.0.3.0/24", "45.1.0.7/32"]),
+        ("since=2027-01-15T08:00:10Z", &["45.0.9.9/32"]),
+        ("since=2030-01-01", &[]),
+        ("search=45.0&offset=1&limit=1", &["45.0.9.9/32"]),
+    ] {
+        assert_eq!(list_prefixes(&gateway, query), expected, "query={query}");
+    }
+    let report = gateway.fetch_json("/v1/own-sources?format=xarf&vector=ntp");
+    assert_eq!(report["threat_type"], "ddos_amplification");
+    for query in ["format=pdf", "since=yesterday", "format=xarf&contact=nobody", "sinse=1h"] {
+        assert_eq!(gateway.fetch_response(&format!("/v1/own-sources?{query}")).0, 400, "{query}");
+    }
+}
