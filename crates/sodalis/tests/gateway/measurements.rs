@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sodalis_sketch::{Findings, Source};
 
+use crate::own_sources::create_own_scanners;
 use crate::support::*;
 
 /// As in the product, so that times and resident memory are comparable.
@@ -16,7 +17,7 @@ use crate::support::*;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const WEEK_EPOCH_COUNT: u32 = 7 * 8640;
-const PATHS: [&str; 17] = [
+const PATHS: [&str; 19] = [
     "/v1/history/11.0.0.1",
     "/v1/history/11.0.0.0/16",
     "/v1/history/11.0.0.0/8",
@@ -34,7 +35,18 @@ const PATHS: [&str; 17] = [
     "/v1/decisions/stream?startup=true",
     "/v1/status",
     "/metrics",
+    "/v1/events?type=own_flood_started",
+    "/v1/timeline",
 ];
+
+fn print_request_times(gateway: &TestGateway, path: &str) {
+    let fetch_path = |()| {
+        let start = Instant::now();
+        let mut body = gateway.send_with_token(path, &[]).into_body().into_reader();
+        (std::io::copy(&mut body, &mut std::io::sink()).unwrap(), start.elapsed())
+    };
+    println!("{path}: {:.1?}", [(); 3].map(fetch_path));
+}
 
 /// Appends one result for each of `results`, and prints the time of each path three times.
 fn measure_paths(results: impl Iterator<Item = Findings>) {
@@ -48,14 +60,7 @@ fn measure_paths(results: impl Iterator<Item = Findings>) {
     };
     wait_for_index(&gateway);
     println!("created, stored and indexed in {:.1?}", start.elapsed());
-    for path in PATHS {
-        let fetch_path = |()| {
-            let start = Instant::now();
-            let mut body = gateway.send_with_token(path, &[]).into_body().into_reader();
-            (std::io::copy(&mut body, &mut std::io::sink()).unwrap(), start.elapsed())
-        };
-        println!("{path}: {:.1?}", [(); 3].map(fetch_path));
-    }
+    PATHS.iter().for_each(|path| print_request_times(&gateway, path));
     print_store_size(&gateway);
     let (gateway, start) = (gateway.restart_gateway("blocklist.enforce = true"), Instant::now());
     wait_until("the blocklist is loaded", || {
@@ -154,4 +159,26 @@ fn measure_botnet() {
     while gateway.fetch_response("/v1/history/11.0.0.1").0 != 200 {}
     let peak_mib = read_process_figure("status", "VmHWM:") >> 10;
     println!("restart: history after {:.1?}; peak {peak_mib} MiB", start.elapsed());
+}
+
+/// Each hour of a week releases the member's hosts, and 10,000 others.
+#[test]
+#[ignore = "a measurement"]
+fn measure_own_hosts() {
+    for source_count in [2, 200] {
+        let gateway = TestGateway::start_gateway("");
+        for _ in 0..7 * 24 {
+            gateway.append_failed_epochs(359);
+            gateway.publish_sources(
+                [create_own_scanners(source_count), create_scanners(10_000)].concat(),
+            );
+        }
+        gateway.wait_for_store();
+        println!("{} own hosts", 50 * u32::from(source_count));
+        for query in ["format=csv", "format=json", "format=xarf", "since=24h&limit=12"] {
+            print_request_times(&gateway, &format!("/v1/own-sources?{query}"));
+        }
+        print_request_times(&gateway, "/v1/timeline");
+        print_request_times(&gateway, "/v1/events?type=own_flood_started");
+    }
 }

@@ -24,7 +24,7 @@ pub fn run_until_flooded(
     let create_record = |octet| {
         let destination = [198, 18, octet, 1].into();
         let record = FlowRecord::new_udp([11, 0, 0, 1].into(), destination, 123, 50_000);
-        FlowRecord { packets: 2000, bytes: 2000 * 468, ..record }
+        FlowRecord { packets: 2000, packet_bytes: 468, ..record }
     };
     let records = Vec::from_iter((0..destination_count).map(create_record));
     wait_until(&format!("the member has {destination_count} floods"), || {
