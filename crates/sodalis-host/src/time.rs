@@ -38,12 +38,25 @@ mod tests {
     fn every_spelling_gives_the_same_time() {
         let [now, expected] =
             ["2027-01-22T00:00Z", "2027-01-15T00:00Z"].map(|it| it.parse().unwrap());
-        for text in
-            ["2027-01-15", "2027-01-15 01:00+01:00", "2027-01-15T01:00 01:00", "1799971200", "7d"]
-        {
+        for text in [
+            "2027-01-15",
+            "2027-01-15 00:00:00z",
+            "2027-01-15 01:00+01:00",
+            "2027-01-15T01:00:00 01:00",
+            "1799971200",
+            "7d",
+        ] {
             assert_eq!(parse_time(text, now).unwrap(), expected, "{text}");
         }
-        for text in ["01/02/2027", "2027-01-15T08:00", "08:00:00", "1M", ""] {
+        for text in [
+            "01/02/2027",
+            "2027-01-15T00:00:00",
+            "yesterday",
+            "1799971200000",
+            "08:00:00",
+            "1M",
+            "",
+        ] {
             assert!(parse_time(text, now).is_err(), "{text}");
         }
     }

@@ -85,7 +85,10 @@ fn flood_starts_and_ends_once_while_epochs_fail_and_the_gateway_restarts() {
     // The second flood ends while the gateway is stopped.
     let gateway = gateway.restart_gateway("");
     run_until_flooded(&gateway, 1, None);
-    run_until_flooded(&gateway, 0, None);
+    wait_until("both floods have ended", || {
+        gateway.run_epoch(&[], None);
+        wait_for_flood_events(&gateway, 2).get(3).map(drop)
+    });
     let mut events = Vec::from_iter(wait_for_flood_events(&gateway, 4).iter().map(select_fields));
     events.sort_by_key(|event| event[1].to_string());
     let expected = ["198.18.0.0/24", "198.18.1.0/24"].map(|destination| {

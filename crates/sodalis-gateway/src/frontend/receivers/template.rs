@@ -87,7 +87,7 @@ fn create_sample_event(event_type: EventType) -> String {
     let event = json!({
         "id": 1, "time": time, "epoch": 1, "type": event_type,
         "prefix": "192.0.2.1/32", "action": "block", "reason": "expired", "spoofable": true,
-        "first_epoch": 1, "last_epoch": 1, "since": time, "expires": time,
+        "reflector": false, "first_epoch": 1, "last_epoch": 1, "since": time, "expires": time,
         "min_members": 3, "min_packets": 1, "kinds": ["scan"], "vectors": [], "services": ["ssh"],
         "vector": "ntp", "min_packets_per_second": 1, "spoofed": false, "shared": false,
         "destination": "192.0.2.0/24", "first_seen": time, "last_seen": time,
