@@ -116,7 +116,7 @@ export async function navigateViews({ page, waitForText, signIn, runStep }) {
 
   await page.setViewportSize({ width: 360, height: 740 });
   await page.locator("#sources").getByText("and 1 more").click();
-  const box = await page.getByRole("link", { name: "12.0.0.9/32" }).boundingBox();
+  const box = await page.locator("#sources").getByRole("link", { name: "12.0.0.9/32" }).boundingBox();
   assert(box && box.x + box.width <= 360);
   assert(await page.evaluate(() => [...document.querySelectorAll("html, .card")].every(
     (element) => element.scrollWidth <= element.clientWidth)));
