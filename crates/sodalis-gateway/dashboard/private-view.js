@@ -41,7 +41,8 @@ function renderFloods(status) {
 }
 
 /** @param {Status} status */
-function renderSensitivity({ intake: { scan_sensitivity: sensitivity } }) {
+function renderSensitivity({ intake }) {
+  const sensitivity = intake.evidence.scan_sensitivity;
   if (!sensitivity) {
     setContent("sensitivity", createNote("Unknown: no probe of unused IPv4 space has arrived."));
     return;

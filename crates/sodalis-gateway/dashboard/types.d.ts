@@ -221,12 +221,14 @@ export interface Status {
   intake: {
     collectors: Collector[];
     epoch: number | null;
-    scan_sensitivity: {
-      unused_ipv4_addresses: number;
-      sampling_interval: number;
-      packets_per_second: number;
-      slow_packets_per_second: number | null;
-    } | null;
+    evidence: {
+      scan_sensitivity: {
+        unused_ipv4_addresses: number;
+        sampling_interval: number;
+        packets_per_second: number;
+        slow_packets_per_second: number | null;
+      } | null;
+    };
   };
   detection_warnings: string[];
 }
