@@ -125,6 +125,11 @@ impl Buckets {
         totals.fold(Volume::ZERO, |peak, total| peak.combine_with(total, f32::max))
     }
 
+    /// Returns whether a record has added to the open epoch's own bucket.
+    pub fn has_arrivals(&self) -> bool {
+        self.arrived.first().is_some_and(|volume| volume.packets > 0.0)
+    }
+
     pub fn get_total(&self, index: usize) -> Volume {
         let get_volume = |buckets: &[Volume]| buckets.get(index).copied().unwrap_or_default();
         get_volume(&self.arrived) + get_volume(&self.earlier)

@@ -119,6 +119,11 @@ impl Traffic {
     }
 }
 
+/// Returns whether `row` also counts for its address, if its prefix is busy.
+fn has_address_total<F: AddressFamily>(row: &FloodRow<F>) -> bool {
+    matches!(row.purpose, Purpose::Control | Purpose::Amplified)
+}
+
 #[derive(Default)]
 pub struct Destinations {
     traffic: HashMap<TrafficKey, Traffic>,
@@ -134,10 +139,13 @@ impl Destinations {
         let runs = rows.chunk_by(FloodRow::has_totals_of);
         if self.traffic.len() > MAX_CACHED_KEY_COUNT {
             // These lookups do not depend on each other, so their cache misses overlap.
-            let is_known = |row: &&FloodRow<F>| {
-                self.get_buckets(row.get_key()).is_some_and(|it| it.get_total(0).packets > 0.0)
-            };
-            std::hint::black_box(runs.clone().map(|run| &run[0]).filter(is_known).count());
+            let is_known =
+                |key: &TrafficKey| self.get_buckets(*key).is_some_and(Buckets::has_arrivals);
+            let firsts = runs.clone().map(|run| &run[0]);
+            let address_keys =
+                firsts.clone().filter(|it| has_address_total(it)).map(FloodRow::get_address_key);
+            std::hint::black_box(firsts.map(FloodRow::get_key).filter(is_known).count());
+            std::hint::black_box(address_keys.filter(is_known).count());
         }
         for run in runs {
             let mut row = run[0];
@@ -157,7 +165,7 @@ impl Destinations {
         if !row.has_unused_destination() && row.purpose != Purpose::Lookup {
             self.add_to_key(row.get_key().to_region::<F>(), row, rules);
         }
-        if matches!(row.purpose, Purpose::Control | Purpose::Amplified)
+        if has_address_total(row)
             && prefix_packets >= MIN_BUSY_PREFIX * rules.lowest_flood_threshold.packets
         {
             self.add_to_key(row.get_address_key(), row, rules);

@@ -138,7 +138,10 @@ impl<F: AddressFamily> Tracker<F> {
                     self.used_space.add_bare_segment(segment, rules);
                 }
             }
-            for &login in &counts.connections.logins {
+            let logins = &counts.connections.logins;
+            for (index, &login) in logins.iter().enumerate() {
+                let later = logins.get(index + PREFETCH_DISTANCE).unwrap_or(&login);
+                self.used_space.prefetch_host(later.endpoints.host);
                 if !self.excluded_hosts.contains_value(login.endpoints.host) {
                     self.used_space.add_login(login, rules);
                 }

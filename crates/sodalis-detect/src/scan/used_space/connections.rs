@@ -21,6 +21,10 @@ const IDLE_TIMEOUT_SECONDS: u32 = 90;
 const MIN_IDLE_COUNT: usize = 3;
 /// The records of further exporters of one connection are ignored.
 const MAX_EXPORTER_COUNT: usize = 4;
+/// From this many evictions in one epoch on, single packets go to [`Connections::single_packets`].
+const MAX_EVICTION_COUNT: u32 = 4;
+/// That table then fits into a processor's cache.
+const MAX_SINGLE_PACKET_COUNT: usize = 3500;
 
 struct Connection<F: AddressFamily> {
     /// One of its records, with SYN if any has it.
@@ -140,6 +144,10 @@ pub struct Connections<F: AddressFamily> {
     /// The others: those without a start or an ACK, and the long and the ended ones. Each SYN of a
     /// scan makes one, so they have a limit of their own, and displace no host.
     cache: HashMap<FamilyEndpoints<F>, Connection<F>>,
+    /// The latest connections of one packet, while a flood of those would evict them from `cache` at once.
+    single_packets: HashMap<FamilyEndpoints<F>, Connection<F>>,
+    /// The evictions from `cache` at `eviction_time`.
+    eviction_count: u32,
     /// The value of the clock at a restart, which has removed the earlier records of all connections.
     pub restart_time: Option<u32>,
     /// The value of the clock when a connection that was not idle last had no room.
@@ -157,9 +165,10 @@ impl<F: AddressFamily> Connections<F> {
         rules: &Rules,
     ) -> Option<AttemptChange<F>> {
         let (key, record) = (login.endpoints, Connection::from_record(login, time));
-        let entry = self.entries.remove(&key);
+        let entry = remove_connection(&mut self.entries, &key);
         let admits_entry = !is_full || entry.is_some();
-        let known = entry.or_else(|| self.cache.remove(&key));
+        let known = (entry.or_else(|| remove_connection(&mut self.cache, &key)))
+            .or_else(|| remove_connection(&mut self.single_packets, &key));
         let mut connection = match known.filter(|it| !it.is_replaced_by(&record)) {
             Some(mut connection) => {
                 connection.add_record(record);
@@ -177,7 +186,14 @@ impl<F: AddressFamily> Connections<F> {
         };
         connection.has_late_record |= is_late;
         let change = connection.take_change();
-        if !connection.needs_entry() {
+        let is_flooded =
+            self.eviction_time == Some(time) && self.eviction_count >= MAX_EVICTION_COUNT;
+        if !connection.needs_entry() && is_flooded && connection.largest.packet_count == 1 {
+            if self.single_packets.len() >= MAX_SINGLE_PACKET_COUNT {
+                self.single_packets.clear();
+            }
+            self.single_packets.insert(key, connection);
+        } else if !connection.needs_entry() {
             self.limit_cache(byte_limit, time, rules);
             self.cache.insert(key, connection);
         } else if admits_entry {
@@ -192,7 +208,7 @@ impl<F: AddressFamily> Connections<F> {
     }
 
     pub fn clear_tables(&mut self) {
-        (self.entries, self.cache) = Default::default();
+        (self.entries, self.cache, self.single_packets) = Default::default();
     }
 
     /// At `byte_limit`, evicts the idle connections, and then the smallest until at most half remain.
@@ -207,7 +223,8 @@ impl<F: AddressFamily> Connections<F> {
         while self.cache.len() > max_count / 2 {
             min_packet_count *= 2;
             self.cache.retain(|_, it| u64::from(it.largest.packet_count) >= min_packet_count);
-            self.eviction_time = Some(time);
+            let is_same_epoch = self.eviction_time.replace(time) == Some(time);
+            self.eviction_count = if is_same_epoch { self.eviction_count + 1 } else { 1 };
         }
     }
 
@@ -216,7 +233,7 @@ impl<F: AddressFamily> Connections<F> {
     /// another one open in the epoch before `clock`.
     pub fn expire_connections(&mut self, clock: u32, rules: &Rules) -> Vec<FamilyLogin<F>> {
         let is_idle = |it: &Connection<F>| !is_recent(Some(it.time), clock, rules);
-        for table in [&mut self.entries, &mut self.cache] {
+        for table in [&mut self.entries, &mut self.cache, &mut self.single_packets] {
             table.retain(|_, it| {
                 clock - it.time < rules.window_epochs.max(2 * get_idle_epochs(rules))
             });
@@ -249,7 +266,7 @@ impl<F: AddressFamily> Connections<F> {
     }
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
-        for table in [&mut self.entries, &mut self.cache] {
+        for table in [&mut self.entries, &mut self.cache, &mut self.single_packets] {
             table.retain(|key, _| is_retained({ key.host }.into()));
         }
     }
@@ -258,6 +275,15 @@ impl<F: AddressFamily> Connections<F> {
     pub fn count_bytes(&self) -> usize {
         self.entries.len() * size_of::<(FamilyEndpoints<F>, Connection<F>)>()
     }
+}
+
+/// Unlike [`HashMap::remove`], it hashes no key for an empty `table`.
+#[inline]
+fn remove_connection<F: AddressFamily>(
+    table: &mut HashMap<FamilyEndpoints<F>, Connection<F>>,
+    key: &FamilyEndpoints<F>,
+) -> Option<Connection<F>> {
+    if table.is_empty() { None } else { table.remove(key) }
 }
 
 fn get_idle_epochs(rules: &Rules) -> u32 {

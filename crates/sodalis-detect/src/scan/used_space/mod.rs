@@ -275,8 +275,9 @@ impl<F: AddressFamily> UsedSpace<F> {
         let mut attempt = Attempt::new(row, Some(login.endpoints.source_port), self.clock);
         attempt.has_boundary = login.is_boundary();
         self.add_attempt(attempt, rules);
-        let window = self.get_window(rules);
-        let Some(candidate) = self.candidates.get_mut(&row.get_host()) else { return };
+        let (window, host) = (self.get_window(rules), row.get_host());
+        let known = self.filter.may_contain_host(host).then(|| self.candidates.get_mut(&host));
+        let Some(candidate) = known.flatten() else { return };
         let Some(&Attempt { times, .. }) = candidate.attempts.last() else { return };
         if login.is_boundary() {
             candidate.short_connection_score.add_boundary();
