@@ -1,10 +1,5 @@
-//! The commands that try Sodalis without a consortium: test clusters, the demo, the benchmark, and
-//! the replay and evaluation of recorded flows.
+//! The commands that try Sodalis without a consortium: test clusters, the demo and the benchmark.
 
 mod benchmark;
 pub mod commands;
-mod local_cluster;
-mod recording;
-mod replay;
-
-pub use local_cluster::bind_to_supervisor;
+pub mod local_cluster;

@@ -60,7 +60,7 @@ fn main() -> ExitCode {
         .log_internal_errors(false)
         .init();
     match disable_core_dumps()
-        .and_then(|()| sodalis_testbed::bind_to_supervisor())
+        .and_then(|()| sodalis_testbed::local_cluster::bind_to_supervisor())
         .and_then(|()| commands::run_command(command_line.command))
     {
         Ok(()) => ExitCode::SUCCESS,

@@ -16,7 +16,8 @@ mod sample;
 mod status;
 mod verify;
 
-use sodalis_testbed::commands::{benchmark, cluster, demo, evaluate, generate, replay};
+use sodalis_replay::commands::{evaluate, replay};
+use sodalis_testbed::commands::{benchmark, cluster, demo, generate};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -17,9 +17,9 @@ use sodalis_net::Client;
 use sodalis_net::tls::TlsTransport;
 use sodalis_protocol::{Consortium, Keyring, Name};
 use sodalis_submitter::{Uploader, list_configured_peers};
+use sodalis_testbed::local_cluster::{ClusterDirectory, Role};
 use tokio::sync::{mpsc, watch};
 
-use crate::local_cluster::{ClusterDirectory, Role};
 use crate::recording::Recording;
 pub use results::StatusCounts;
 

@@ -7,10 +7,10 @@ use std::{env, thread};
 use anyhow::{Context, ensure};
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{DetectionSettings, GroupSet, Name};
-
-use crate::local_cluster::{
+use sodalis_testbed::local_cluster::{
     ClusterDirectory, ClusterSpecification, Settings, ShutdownSignal, Supervisor, parse_group_count,
 };
+
 use crate::recording::{
     MemberDirectory, Recording, TimeOptions, format_epoch_start, list_entries,
     read_detection_settings,

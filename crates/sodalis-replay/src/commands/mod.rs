@@ -1,0 +1,4 @@
+//! One module per subcommand.
+
+pub mod evaluate;
+pub mod replay;
