@@ -82,6 +82,19 @@ mod tests {
         }
     }
 
+    /// The list is partial. The records are from an archived copy of IANA's root zone.
+    #[test]
+    #[should_panic(expected = "unprotected TLD name servers")]
+    fn built_in_list_has_the_name_servers_of_the_root_zone() {
+        let zone = "pch.nic.zm. A 204.61.216.73\n\
+            gransy.nic.zm. A 185.28.194.194\n\
+            ns1.telone.co.zw. A 194.133.122.47";
+        let prefixes = parse_built_in_list(TLD_NAME_SERVERS);
+        let mut servers = parse_root_zone(zone).unwrap();
+        servers.retain(|server| !prefixes.iter().any(|prefix| prefix.contains(server)));
+        assert!(servers.is_empty(), "unprotected TLD name servers: {servers:?}");
+    }
+
     #[test]
     fn root_zone_is_read_as_iana_dig_and_name_servers_write_it() {
         let text = "\u{feff}; <<>> DiG <<>> . AXFR\r\n$TTL 2d\n\

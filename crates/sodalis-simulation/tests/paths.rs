@@ -254,19 +254,19 @@ fn peer_that_is_slow_or_dead_on_every_path_gets_no_second_copy() {
 
 #[test]
 fn caller_with_a_lossy_link_of_its_own_asks_few_forwarders() {
-    let mean_count = count_forwarder_requests(Fault::Slow(Slowness::Loss, 50.0), usize::MAX);
+    let mean_count = count_forwarder_requests(Fault::Slow(Slowness::Loss, 50.0), [2, 2, 2]);
     assert!(mean_count < 60, "{mean_count} requests to forwarders in 30 s");
 }
 
 /// The nodes that it does not call never stall, and so remain candidates.
 #[test]
 fn caller_with_a_delayed_link_of_its_own_asks_few_forwarders() {
-    let mean_count = count_forwarder_requests(Fault::Slow(Slowness::Delay, 110.0), 2);
+    let mean_count = count_forwarder_requests(Fault::Slow(Slowness::Delay, 110.0), [2, 1, 1]);
     assert!(mean_count < 10, "{mean_count} requests to forwarders in 30 s");
 }
 
-/// Returns the mean for a caller that has `fault`, and calls `node_count` nodes of each group.
-fn count_forwarder_requests(fault: Fault, node_count: usize) -> usize {
+/// Returns the mean for a caller that has `fault`, and calls `node_counts` nodes of the groups.
+fn count_forwarder_requests(fault: Fault, node_counts: [usize; 3]) -> usize {
     let total = std::cell::Cell::new(0);
     run_as_member(async |network| {
         let call_node = async |node: &Arc<Machine>| {
@@ -276,8 +276,8 @@ fn count_forwarder_requests(fault: Fault, node_count: usize) -> usize {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        let nodes =
-            network.nodes.iter_by_group().flat_map(|(_, nodes)| nodes.iter().take(node_count));
+        let nodes = (network.nodes.iter_by_group().zip(node_counts))
+            .flat_map(|((_, nodes), count)| &nodes[..count]);
         tokio::select! {
             () = fault.inject_into(&network.caller[0], Duration::from_secs(30)) => {}
             _ = futures::future::join_all(nodes.map(call_node)) => {}

@@ -515,3 +515,27 @@ fn group_that_was_down_during_a_key_rotation_replaces_the_next_lost_group() {
         });
     });
 }
+
+/// `SodalisClockSkew` reads this metric.
+#[test]
+fn nodes_of_a_group_whose_clocks_are_all_wrong_report_their_skew() {
+    for offset_millis in [-30_000, 30_000] {
+        run_simulation(0, async |world| {
+            let cluster = start_small_cluster(&world);
+            cluster.wait_for_result(FIRST_EPOCH).await;
+            for node in &cluster.nodes.b {
+                node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            }
+            run_epochs(&cluster, 2).await;
+            for (nodes, expected_millis) in
+                [(&cluster.nodes.a, 0), (&cluster.nodes.b, offset_millis)]
+            {
+                for node in nodes {
+                    let skew = cluster.read_node_metric(node, "clock_skew_seconds").unwrap();
+                    let error_seconds = skew - expected_millis as f64 / 1000.0;
+                    assert!(error_seconds.abs() < 0.5, "offset_millis={offset_millis}: {skew}");
+                }
+            }
+        });
+    }
+}

@@ -109,3 +109,31 @@ fn each_changed_setting_applies_to_exactly_the_epochs_of_its_version() {
     });
     assert_eq!(report.violations, [""; 0]);
 }
+
+#[test]
+fn removed_member_contributes_from_its_old_disk_after_its_readmission() {
+    let report = run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: MEMBER_COUNT, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        let gateway = &cluster.gateways[MEMBER_COUNT - 1];
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        let record_members = async |member_count| {
+            let mut version = cluster.get_consortium().get_latest().create_successor(FIRST_EPOCH);
+            version
+                .members
+                .clone_from(&TestConsortium::new(member_count).consortium.get_latest().members);
+            cluster.record_version(version).await
+        };
+        let removal_epoch = record_members(MEMBER_COUNT - 1).await;
+        cluster.wait_for_result(Epoch(removal_epoch.0 - 1)).await;
+        gateway.kill_process();
+        let readmission_epoch = record_members(MEMBER_COUNT).await;
+        cluster.exempt_gateway(gateway, Epoch(removal_epoch.0 - 1)..readmission_epoch + 2);
+        cluster.wait_for_result(readmission_epoch).await;
+        gateway.start_process();
+        cluster.check_promises(readmission_epoch + 2..readmission_epoch + 4).await;
+        let result = cluster.list_results(gateway).pop().unwrap();
+        assert_eq!(result.contributors.len(), MEMBER_COUNT);
+    });
+    assert_eq!(report.violations, [""; 0]);
+}

@@ -146,3 +146,22 @@ fn flood_without_a_sampled_first_fragment_looks_reflected() {
     records.retain(|record| record.is_later_fragment);
     assert_eq!(list_vectors(records), [Vector::Fragment]);
 }
+
+/// A documented limit: it leaves the records of `few_new_tunnels_that_fragment_are_not_listed`.
+#[test]
+fn fragmented_flood_of_a_single_flow_looks_like_a_tunnel() {
+    for vector in [Vector::Udp, Vector::Gre, Vector::AckRst] {
+        for rate in DATAGRAM_RATES {
+            assert_eq!(list_vectors(create_flows(vector, 1, 40_000, rate)), [], "rate={rate}");
+        }
+    }
+}
+
+/// A documented limit: without a listed port, the records of the two do not differ.
+#[test]
+fn three_senders_on_an_unlisted_port_look_alike_whether_they_reflect_or_not() {
+    let direct = list_vectors(create_flows(Vector::Udp, 3, 5000, 40_000));
+    let mut reflected = create_flows(Vector::Udp, 3, 3283, 400_000);
+    reflected.retain(|record| !record.is_later_fragment);
+    assert_eq!([direct, list_vectors(reflected)], [vec![], vec![]]);
+}

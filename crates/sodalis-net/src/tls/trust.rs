@@ -300,6 +300,10 @@ mod tests {
             );
         }
         assert!(matches!(
+            identify_with_offset(-30 * 24),
+            Err(TrustError::InvalidCertificate(webpki::Error::CertNotValidYet { .. }))
+        ));
+        assert!(matches!(
             identify_with_offset(3 * 365 * 24),
             Err(TrustError::InvalidCertificate(webpki::Error::CertExpired { .. }))
         ));

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
 use sodalis_aggregator::Node;
 use sodalis_net::Caller;
 use sodalis_protocol::ledger::EpochResult;
@@ -81,6 +82,7 @@ struct SharedState {
     history: Mutex<History>,
     founded_groups: Mutex<PerGroup<bool>>,
     running_nodes: Mutex<BTreeMap<Name, Weak<Node>>>,
+    node_registries: Mutex<BTreeMap<Name, Weak<Registry>>>,
     planted_bug: Mutex<Option<PlantedBug>>,
 }
 
@@ -137,6 +139,7 @@ impl Cluster {
             installed_consortiums: watch::Sender::default(),
             history: Mutex::default(),
             founded_groups: Mutex::default(),
+            node_registries: Mutex::default(),
             running_nodes: Mutex::default(),
             planted_bug: Mutex::default(),
         });
@@ -209,6 +212,14 @@ impl Cluster {
     /// Returns the running process of `machine`.
     pub fn find_node(&self, machine: &Machine) -> Option<Arc<Node>> {
         self.shared.running_nodes.lock().get(&machine.identity.name)?.upgrade()
+    }
+
+    /// Returns the value of the metric `name`, which has no labels, at the running node `machine`.
+    pub fn read_node_metric(&self, machine: &Machine, name: &str) -> Option<f64> {
+        let registry = self.shared.node_registries.lock().get(&machine.identity.name)?.upgrade()?;
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).ok()?;
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     }
 
     pub fn draw_group(&self) -> GroupId {

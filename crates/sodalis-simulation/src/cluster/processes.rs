@@ -44,7 +44,7 @@ pub async fn run_node(
     let versions = open_versions(&process, &shared);
     let mut replica = create_replica_config(&process.machine, voters);
     replica.name = process.machine.conditions.borrow().node_name.clone().unwrap_or(replica.name);
-    let node = loop {
+    let (node, registry) = loop {
         let parameters = NodeParameters {
             host: process.clone(),
             client: process.create_client(),
@@ -55,16 +55,18 @@ pub async fn run_node(
         };
         let mut router = process.create_router();
         versions.add_routes(&mut router);
-        match Node::start_services(parameters, &mut router, &mut Registry::default()).await {
+        let mut registry = Registry::default();
+        match Node::start_services(parameters, &mut router, &mut registry).await {
             Ok(node) => {
                 process.serve_requests(router);
-                break Arc::new(node);
+                break (Arc::new(node), Arc::new(registry));
             }
             Err(error) => tracing::warn!("cannot start the node: {error:#}"),
         }
         sleep(RESTART_DELAY).await;
     };
     shared.running_nodes.lock().insert(identity.name.clone(), Arc::downgrade(&node));
+    shared.node_registries.lock().insert(identity.name.clone(), Arc::downgrade(&registry));
     let found_group = async {
         if let Party::Group(group) = identity.party
             && !has_new_operator

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Loss, LossCause, Party};
+use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::run_simulation;
-use sodalis_submitter::Inclusion;
+use sodalis_submitter::{Inclusion, SubmissionState};
 use tokio::time::sleep;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};
@@ -148,5 +150,33 @@ fn submission_has_a_record_after_a_crash_before_its_first_write() {
             machine.start_process();
             sleep(Duration::from_secs(1)).await;
         }
+    });
+}
+
+/// A documented limit: a gateway that is cut off cannot tell a final epoch from an open one.
+#[test]
+fn state_at_an_isolated_gateway_is_fixed_only_once_it_has_the_result() {
+    run_simulation(0, async |world| {
+        let delay = [("c", Behavior::Delay(Duration::from_secs(2)))];
+        let fixture = Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(delay));
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        let (gateway, machine) = (fixture.get_gateway(), fixture.get_machine("m01"));
+        let read_record =
+            async || gateway.find_settled_submission(FIRST_EPOCH).await.unwrap().unwrap();
+        let isolation = Fault::Isolation.inject_into(&machine, Duration::from_secs(1));
+        let ((), first) = tokio::join!(biased; isolation, async {
+            fixture.finalize_epoch(Some(read_record().await.submission_id)).await;
+            fixture.state.lock().behaviors.insert("c", Behavior::Answer(Verdict::Accepted));
+            sleep(Duration::from_millis(500)).await;
+            read_record().await
+        });
+        fixture.sleep_until(FIRST_EPOCH, 9000).await;
+        assert_eq!(
+            [first, read_record().await].map(|record| (record.get_state(), record.inclusion)),
+            [
+                (SubmissionState::Pending, None),
+                (SubmissionState::Acknowledged, Some(Inclusion::Included))
+            ]
+        );
     });
 }

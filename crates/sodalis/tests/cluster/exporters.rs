@@ -5,6 +5,8 @@ use std::path::Path;
 use std::process::Command;
 
 use sodalis_generator::AddressPlan;
+use sodalis_protocol::ledger::EpochResult;
+use sodalis_sketch::LayoutParameters;
 
 use crate::requirements::find_program;
 use crate::support::{TestCluster, format_all, list_prefixes};
@@ -59,10 +61,10 @@ fn run_program(directory: &Path, command_line: &str) {
 
 /// Exports the packets of three members, each in one of `versions`. A source is released only if
 /// all three exports are read correctly.
-fn check_exports(
-    versions: [u8; 3],
+fn check_exports<V: Copy>(
+    versions: [V; 3],
     prepare: impl Fn(&Path),
-    create_command_line: impl Fn(u8, SocketAddr) -> String,
+    create_command_line: impl Fn(V, SocketAddr) -> String,
 ) {
     let cluster = TestCluster::start_processes("");
     let members = ["m01", "m02", "m03"];
@@ -76,7 +78,12 @@ fn check_exports(
             run_program(&cluster.get_path().join(member), &create_command_line(version, flow_addr));
         }
     });
-    assert_eq!(list_prefixes(&result), ["11.0.1.0/24", "11.0.2.0/24", "11.0.6.0/24"]);
+    assert_scanners(&result);
+}
+
+#[track_caller]
+fn assert_scanners(result: &EpochResult) {
+    assert_eq!(list_prefixes(result), ["11.0.1.0/24", "11.0.2.0/24", "11.0.6.0/24"]);
     assert_eq!(format_all(&result.sources[0].hosts), ["11.0.1.7/32"]);
     assert_eq!(format_all(result.sources[0].services.iter_flags()), ["telnet"]);
 }
@@ -88,6 +95,54 @@ fn softflowd_exports_release_exactly_the_scanners() {
             format!("softflowd -d -c none -p pid -r packets.pcap -v {version} -n {address}")
         };
         check_exports([5, 9, 10], |_| {}, create_command_line);
+    }
+}
+
+#[test]
+fn softflowd_biflows_and_other_time_formats_release_exactly_the_scanners() {
+    if find_program("softflowd").is_some() {
+        let create_command_line = |options, address| {
+            format!("softflowd -d -c none -p pid -r packets.pcap -v 10 {options} -n {address}")
+        };
+        check_exports(["-b", "-A sec", "-A nano"], |_| {}, create_command_line);
+    }
+}
+
+#[test]
+#[ignore = "extended: pmacct needs seconds to start and to stop"]
+fn pmacct_exports_release_exactly_the_scanners() {
+    if find_program("pmacctd").is_none() {
+        return;
+    }
+    let cluster = TestCluster::start_with_settings("", &LayoutParameters::new_minimal(), "");
+    for plugins in [
+        [
+            "nfprobe\nnfprobe_version: 5",
+            "nfprobe\nnfprobe_version: 9",
+            "nfprobe\nnfprobe_version: 10",
+        ],
+        ["sfprobe\nsampling_rate: 1\nsfprobe_agentip: 127.0.0.1"; 3],
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let members = ["m01", "m02", "m03"];
+        for (index, (member, plugin)) in members.into_iter().zip(plugins).enumerate() {
+            let address = cluster.get_process(member).flow_addr.unwrap();
+            let config = format!(
+                "pcap_savefile: packets.pcap\npcap_savefile_delay: 1\nplugins: {plugin}\n\
+                 aggregate: src_host,dst_host,src_port,dst_port,proto,tos,tcpflags\n\
+                 nfprobe_receiver: {address}\nsfprobe_receiver: {address}\n"
+            );
+            write_packets(&directory.path().join(member), index);
+            std::fs::write(directory.path().join(member).join("pmacct.conf"), config).unwrap();
+        }
+        let result = cluster.repeat_until_released(3, || {
+            std::thread::scope(|scope| {
+                for path in members.map(|member| directory.path().join(member)) {
+                    scope.spawn(move || run_program(&path, "pmacctd -f pmacct.conf"));
+                }
+            });
+        });
+        assert_scanners(&result);
     }
 }
 

@@ -11,6 +11,7 @@ mod demo;
 mod deployment;
 mod exporters;
 mod lifecycle;
+mod long_faults;
 mod manual;
 mod member_faults;
 mod replay;

@@ -38,6 +38,8 @@ pub fn wait_for_events(gateway: &TestGateway, expected: &[&str]) -> Vec<Value> {
 #[derive(Default)]
 struct Consumer {
     last_id: u64,
+    /// Ids are consecutive, except that they jump once at each start of the gateway.
+    allowed_jump_count: usize,
     actions: BTreeMap<String, Value>,
 }
 
@@ -47,7 +49,10 @@ impl Consumer {
         wait_until("the events lead to the blocklist", || {
             for event in fetch_events(gateway, &format!("after={}", self.last_id)) {
                 let (id, prefix) = (event["id"].as_u64().unwrap(), event["prefix"].to_string());
-                assert!(id > self.last_id, "{event}");
+                if self.last_id > 0 && id != self.last_id + 1 {
+                    assert!(id > self.last_id && self.allowed_jump_count > 0, "{event}");
+                    self.allowed_jump_count -= 1;
+                }
                 self.last_id = id;
                 let previous = match event["type"] == "source_expired" {
                     true => self.actions.remove(&prefix),
@@ -84,10 +89,12 @@ fn consumer_ends_with_the_blocklist_through_restarts_failures_and_policy_changes
             30 => gateway = gateway.restart_gateway("blocklist.max_entries = 3"),
             _ => {}
         }
+        consumer.allowed_jump_count += usize::from(matches!(step, 12 | 22 | 30));
         if step.is_multiple_of(3) {
             consumer.wait_for_equal_list(&gateway);
         }
     }
+    assert_eq!(consumer.allowed_jump_count, 0, "a start has not changed the ids");
     let events = fetch_events(&gateway, "");
     assert_eq!(events.iter().filter(|event| event["prefix"] == "11.0.0.1/32").count(), 1);
     assert_eq!(gateway.fetch_json("/v1/blocklist")["entries"][0]["first_epoch"], FIRST_EPOCH.0);

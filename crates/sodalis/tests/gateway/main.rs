@@ -4,6 +4,7 @@
 //! The gateway is cut off from the groups: each test appends signed entries to its ledger
 //! and sets its time.
 
+mod api_schema;
 mod blocklist;
 mod bouncers;
 #[path = "../common/mod.rs"]
@@ -24,6 +25,7 @@ mod model;
 mod namespace;
 mod nftables;
 mod outputs;
+mod policy_model;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restarts;

@@ -8,7 +8,7 @@ use crate::build::limit::{Limit, Resource};
 use crate::build::rank::{Histogram, Rank};
 use crate::build::row_selection::{RowSelection, SharedOrder, get_first_bucket};
 use crate::hash::mix_bits;
-use crate::{CountBaselines, FamilyLayout, Level, Parallelism, SecretLimits};
+use crate::{CountBaselines, FamilyLayout, Level, Parallelism, Prefix, SecretLimits};
 
 const CAPACITY: usize = 4096;
 const FILLING_COUNT: u32 = 5600;
@@ -83,6 +83,44 @@ impl Table {
 
     /// Likewise if all probes are in `bucket`, so that the sources before it get their rows first.
     fn take_reading_at(&mut self, sources: &Sources, bucket: u8) -> f64 {
+        self.read_next_epoch(sources, |limit, selection, order, epoch| {
+            // The probes are at the very end of their bucket, which favours the prober.
+            let probe_position =
+                u32::from(bucket.wrapping_sub(get_first_bucket(epoch))) << 24 | 0xff_ffff;
+            let is_earlier = |&&(index, class): &&(u64, usize)| {
+                selection.is_heavy(class) || order.get_position(index) <= probe_position
+            };
+            // The candidates up to the capacity are kept at any position.
+            let positions = vec![probe_position; limit.spare_count];
+            let spare_row_count =
+                limit.count_kept_positions(selection, CAPACITY, &positions, CAPACITY, Rank::MAX);
+            CAPACITY + spare_row_count - sources.iter().filter(is_earlier).count()
+        })
+    }
+
+    /// Likewise for `probes` at their real positions.
+    fn take_exact_reading(&mut self, probes: &[Prefix]) -> f64 {
+        let sources = self.sources.clone();
+        self.read_next_epoch(&sources, |limit, selection, order, _| {
+            let light_sources = sources.iter().filter(|&&(_, class)| !selection.is_heavy(class));
+            let mut candidates = Vec::from_iter(
+                (light_sources.map(|&(index, _)| (order.get_position(index), false)))
+                    .chain(probes.iter().map(|probe| (order.get_position(probe.index), true))),
+            );
+            candidates.sort_unstable();
+            let heavy_count = sources.len() + probes.len() - candidates.len();
+            let positions = Vec::from_iter(candidates.iter().map(|&(position, _)| position));
+            let kept_count =
+                limit.count_kept_positions(selection, heavy_count, &positions, CAPACITY, Rank::MAX);
+            candidates[..kept_count].iter().filter(|&&(_, is_probe)| is_probe).count()
+        })
+    }
+
+    fn read_next_epoch(
+        &mut self,
+        sources: &Sources,
+        count_probe_rows: impl FnOnce(Limit, RowSelection, SharedOrder, u64) -> usize,
+    ) -> f64 {
         self.epoch += 1;
         let (epoch, baselines) = (self.epoch, &self.baselines);
         let secrets = self.key.map(|key| SecretLimits::from_parts(&key, epoch, baselines.clone()));
@@ -94,18 +132,8 @@ impl Table {
         let selection = RowSelection::new(limit, &histogram, CAPACITY, Rank::MAX);
 
         let tie_hasher = secrets.map_or(self.family.bucket_hasher, SecretLimits::create_tie_hasher);
-        let order = SharedOrder::new(&self.family, tie_hasher, epoch);
-        // The probes are at the very end of their bucket, which favours the prober.
-        let probe_position =
-            u32::from(bucket.wrapping_sub(get_first_bucket(epoch))) << 24 | 0xff_ffff;
-        let is_earlier = |&&(index, class): &&(u64, usize)| {
-            selection.is_heavy(class) || order.get_position(index) <= probe_position
-        };
-        // The candidates up to the capacity are kept at any position.
-        let positions = vec![probe_position; spare_count];
-        let spare_row_count =
-            limit.count_kept_positions(selection, CAPACITY, &positions, CAPACITY, Rank::MAX);
-        (CAPACITY + spare_row_count - sources.iter().filter(is_earlier).count()) as f64
+        count_probe_rows(limit, selection, SharedOrder::new(&self.family, tie_hasher, epoch), epoch)
+            as f64
     }
 
     pub fn average_readings(&mut self, epoch_count: u64) -> f64 {
@@ -170,6 +198,17 @@ pub fn test_forged_source(shard: usize, member_count: u64, epoch_count: u64) -> 
 
 #[test]
 fn cut_of_a_limit_is_what_a_built_shard_shows() {
+    let mut member = Member::new(Some(create_key(0)), IPV4_SHARD, 300).learn_baselines();
+    let mut table = Table::new(member.key, IPV4_SHARD, list_sources(300));
+    (table.baselines, table.epoch) = (member.baselines.clone(), member.layout.epoch);
+    for _ in 0..5 {
+        let probes = member.list_probes_at(OrderEnd::Last, FILLING_COUNT.into());
+        assert_eq!(member.probe_rows(&probes, LIGHT_WEIGHT), table.take_exact_reading(&probes));
+    }
+}
+
+#[test]
+fn probes_at_the_very_end_approximate_the_last_probes_of_a_built_shard() {
     let mut member = Member::new(Some(create_key(0)), IPV4_SHARD, 300).learn_baselines();
     let mut table = Table::new(member.key, IPV4_SHARD, list_sources(300));
     (table.baselines, table.epoch) = (member.baselines.clone(), member.layout.epoch);

@@ -116,6 +116,12 @@ impl TestCluster {
         self.get_process(name).data_dir.with_file_name(file_name)
     }
 
+    pub fn is_running(&self, name: &str) -> bool {
+        // The command line of a child that has ended, and that nobody has waited for, is empty.
+        let path = format!("/proc/{}/cmdline", self.get_process(name).pid);
+        fs::read(path).is_ok_and(|command_line| !command_line.is_empty())
+    }
+
     /// Sends SIGKILL to the process `name`, and waits until it has ended.
     pub fn kill_process(&mut self, name: &str) {
         self.stop_process(name, Signal::SIGKILL);
