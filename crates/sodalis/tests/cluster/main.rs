@@ -23,4 +23,5 @@ mod service_unit;
 mod submissions;
 mod support;
 mod thresholds;
+mod troubleshooting;
 mod verify;
