@@ -4,10 +4,12 @@
 Release 0.3.0 founds three groups. Under load, the consortium then upgrades, adds a fourth group,
 rotates every operator's keys, loses an operator, and replaces it. After the upgrade, every epoch
 must be published with every member and with its planted scanner, and the ledger must verify from
-its first entry. The run takes about 14 minutes, because each version waits 160 s for its start.
+its first entry. At last, all groups and a gateway are restored from a backup of the old release.
+The run takes about 15 minutes, because each version waits 160 s for its start.
 """
 
 import argparse
+import functools
 import ipaddress
 import json
 import re
@@ -267,6 +269,40 @@ class Consortium:
         stop_processes(self.processes.pop(party), is_crash=True)
         shutil.rmtree(self.root / party)
 
+    def try_online(self, party: str, *arguments: str | Path) -> bool:
+        try:
+            self.run_online(party, *arguments)
+        except subprocess.CalledProcessError:
+            return False
+        return True
+
+    def restore_from_backup(self, backup: Path, member: str) -> None:
+        """Replaces the disks of all nodes and of the gateway of `member`, as the runbook says."""
+        operators = [party for party in self.processes if party not in MEMBERS]
+        self.run_online("a", "consortium", "export", "--output", self.history)
+        processes = [it for party in [*operators, member] for it in self.processes[party]]
+        stop_processes(processes, is_crash=True)
+        for process in processes:
+            shutil.rmtree(process.directory / "data")
+            shutil.copy(self.history, process.directory.parent)
+            if process.role == "gateway":
+                shutil.copytree(backup, process.directory / "data")
+            else:
+                options = ["--backup", str(backup), "--config", str(process.get_config_path())]
+                self.run_command(process.directory.parent.name, "recovery", "restore", *options)
+        for process in processes:
+            process.start_binary(self.binary)
+        checkpoint = self.root / "checkpoint.json"
+        signatures = {party: self.root / f"{party}.checkpoint-signature" for party in operators}
+        steps: list[tuple[str, list[str | Path]]] = [(party, ["begin"]) for party in operators]
+        steps += [("a", ["propose", "--output", checkpoint])]
+        steps += [(it, ["sign", checkpoint, "--output", path]) for it, path in signatures.items()]
+        steps += [("a", ["apply", checkpoint, *signatures.values()])]
+        for party, step in steps:
+            run_step = functools.partial(self.try_online, party, "recovery", *step)
+            wait_until(f"success of recovery {step[0]} at {party}", run_step)
+        self.wait_for_health(self.processes)
+
     def check_ledger(self, member: str, epochs: range) -> list[str]:
         """Verifies the whole ledger of `member`, and returns the violations in `epochs`."""
         gateway, path = self.processes[member][0], self.root / member / "results.jsonl"
@@ -299,6 +335,8 @@ def run_lifecycle(consortium: Consortium, binary: Path, records_per_second: int)
     consortium.start_load(records_per_second)
     consortium.wait_for_epoch(get_current_epoch() + 2)
     consortium.wait_for_status("published")
+    backup = consortium.root / "old-backup"
+    consortium.run_online(MEMBERS[-1], "backup", "--output", backup)
 
     log_step("upgrading")
     consortium.upgrade_processes(binary)
@@ -324,6 +362,14 @@ def run_lifecycle(consortium: Consortium, binary: Path, records_per_second: int)
     if violations:
         raise SystemExit("\n".join(violations))
     print(f"all {len(epochs)} epochs after the upgrade are published, with every member")
+
+    log_step("restoring all groups and a gateway from the backup of the old release")
+    consortium.restore_from_backup(backup, MEMBERS[-1])
+    first_epoch = get_current_epoch() + 2
+    for checked_epochs in (epochs, range(first_epoch, first_epoch + 2)):
+        if violations := consortium.check_ledger(MEMBERS[-1], checked_epochs):
+            raise SystemExit("\n".join(violations))
+    print("the restore has kept those results, and new epochs are published")
 
 
 def main() -> None:

@@ -3,7 +3,7 @@
 #
 # Usage: run-tests.sh                   every test that CI runs
 #        run-tests.sh quick [FILTER...] the deterministic tests; FILTER is as for `cargo nextest run`
-#        run-tests.sh extended          everything that is too slow for CI
+#        run-tests.sh extended          everything that is too slow for CI; needs root
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -31,6 +31,15 @@ check_lifecycle() {
         scripts/check-lifecycle.py --old-binary "$directory/build/release/sodalis" --directory "$directory/run"
 }
 
+# Usage: run_checker GROUP_COUNT [OPTION...]
+run_checker() {
+    local directory=$PWD/target/checker
+    rm -rf "$directory" &&
+        cargo build --release --locked --workspace --bins --example machine_faults --target-dir target &&
+        target/release/sodalis-checker run --namespaces --dir "$directory" --cycles 1 --groups "$@" \
+            -- --members 8 --collectors-per-member 2
+}
+
 # Each test has its own process, and would otherwise start a thread for every CPU.
 thread_limit=4
 
@@ -44,8 +53,13 @@ quick)
     RAYON_NUM_THREADS=$thread_limit run_step run_profile deterministic "${@:2}"
     ;;
 extended)
+    run_step scripts/check-import-cycles.py
     run_step run_profile extended --run-ignored only
     run_step crates/sodalis-checker/planted-bugs/run.sh
+    run_step run_checker 3
+    run_step run_checker 4
+    run_step run_checker 3 --fault-library target/release/examples/libmachine_faults.so \
+        --rounds short-pauses,link-delays,wrong-clocks,distant-clocks,clocks-ahead,slow-nodes,new-version
     run_step check_lifecycle
     run_step scripts/check-installation.sh
     ;;

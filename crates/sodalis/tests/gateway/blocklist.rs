@@ -256,6 +256,14 @@ fn allowlisted_source_is_not_reported_from_the_next_epoch_on() {
 }
 
 #[test]
+fn allowlisted_source_is_not_reported_in_the_first_epoch_after_a_restart() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.run_command("allowlist add 11.0.0.1 --reason partner").unwrap();
+    let gateway = gateway.restart_gateway("");
+    assert_eq!(report_probes(&gateway, &["11.0.0.1", "11.0.1.1"]), 1);
+}
+
+#[test]
 fn explain_shows_epochs_own_evidence_and_policy() {
     let gateway = TestGateway::start_gateway("");
     gateway.publish_sources(["11.0.0.1", "8.8.8.8"].map(create_scanner).into());

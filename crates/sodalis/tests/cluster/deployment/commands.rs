@@ -255,6 +255,23 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
     }
 }
 
+#[tokio::test]
+async fn collector_with_an_outdated_file_asks_for_the_current_one_and_accepts_its_keys_with_it() {
+    let guide = set_up_operators();
+    let start_collector = "sodalis keys rotate --authority; rm keys/authority-1.key; \
+        sodalis keys issue edge1 --collector --output edge1/keys; \
+        timeout 60 sodalis collector --config outdated.toml";
+    let config = "gateway = '127.0.0.1:1'\nconsortium = 'consortium.toml'\n\
+        key_directory = 'edge1/keys'\ndata_directory = 'edge1/data'\n\
+        collector.listen = ['127.0.0.1:0']";
+    fs::write(guide.get_path("m1/outdated.toml"), config).unwrap();
+    let error = guide.try_script("m1", start_collector, &[]).unwrap_err();
+    assert!(error.contains("consortium.toml with the gateway's file"), "{error}");
+
+    let history = watch::channel(Arc::new(record_version(&guide, "../m1/keys/public.toml"))).1;
+    TlsTransport::open_with_keys(&guide.get_path("m1/edge1/keys"), history, None).unwrap();
+}
+
 #[derive(serde::Serialize, serde::Deserialize)]
 struct GetCaller;
 
