@@ -3,7 +3,7 @@
 ## Problem
 
 Until 0.3.0, every result needed all three groups. With one stopped, every epoch failed, and a stop at the wrong instant
-[stalled the ledger](bug-ledger-stall.md). A fourth group helps only if any three can decide. Then the write-once rules of the
+[stalled the ledger](bugs/ledger-stall.md). A fourth group helps only if any three can decide. Then the write-once rules of the
 [old protocol](epoch-protocol.md) are not enough: two sets of three groups can build different manifests, and split votes can block each other for ever.
 
 The groups now run a PBFT-style protocol twice in each epoch. [The manual](../docs/internals/agreement.md) has its rules. It is written in the

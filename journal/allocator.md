@@ -2,7 +2,7 @@
 
 ## Problem
 
-Resident memory [grew under faults](bug-memory-growth.md) although the live heap did not, and no setting of mimalloc had stopped that. A gateway that listed a million hosts also peaked at 1.8 GiB before its list was full, which leaves no room for the firewall's sets in 2 GiB.
+Resident memory [grew under faults](bugs/memory-growth.md) although the live heap did not, and no setting of mimalloc had stopped that. A gateway that listed a million hosts also peaked at 1.8 GiB before its list was full, which leaves no room for the firewall's sets in 2 GiB.
 
 ## Options
 

@@ -23,7 +23,7 @@ A reading of the code by someone who did not write it.
 | RFC 7011 8.1: a withdrawn template is not used, except over UDP | IPFIX files ignored withdrawals too | Applied, also those of all templates |
 | RFC 5655: a reader of compressed files supports bzip2 | Only gzip and zstd | `.bz2` is read |
 | sFlow: interface `0x3FFFFFFF` means none | Read as an index | No interface |
-| sFlow: `drops` counts the samples that an overloaded agent lost | Ignored, so a flood's rate was silently too low | A metric, a warning and [a correction](bug-sflow-agent-drops.md) |
+| sFlow: `drops` counts the samples that an overloaded agent lost | Ignored, so a flood's rate was silently too low | A metric, a warning and [a correction](bugs/sflow-agent-drops.md) |
 | sFlow: data sources sample independently, so one packet may yield several records | Counted twice | [Duplicates are removed](#packets-that-are-metered-twice) |
 | RFC 5655 7.2, 7.3.1: templates and options only should precede their data | Earlier data was skipped, or counted as unsampled | [A lookahead](#missing-sampling-intervals) |
 | XDR pads opaque data to 4 bytes | An sFlow structure of another length misaligned the rest of its datagram | The padding is skipped |
@@ -103,7 +103,7 @@ a warning.
 
 ## Packets that are metered twice
 
-[A later fix](bug-double-metering.md) removes duplicates by flow. Dropping all egress records of an exporter that has
+[A later fix](bugs/double-metering.md) removes duplicates by flow. Dropping all egress records of an exporter that has
 ingress records would lose the traffic of interfaces that are metered only on egress.
 
 Also rejected, after it was built: removing an egress record if its input interface had an ingress record

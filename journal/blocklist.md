@@ -150,7 +150,7 @@ the exact set.
 
 ## Outputs while the list is stale and empty
 
-Since `bug-stale-nftables-ignores-dry-run.md`, all files are rewritten.
+Since `bugs/stale-nftables-ignores-dry-run.md`, all files are rewritten.
 
 | Output | While the list is unknown |
 |---|---|

@@ -4,27 +4,27 @@ An independent model that wrote none of these changes judged them.
 
 | Change | Was the test wrong? | Is the replacement as strict? |
 | --- | --- | --- |
-| [The simulated CPU backlog ends with the starvation](bug-simulated-starvation-outlasts-fault.md) | Yes. Queued work ran at the starved speed after the competitors had gone. | Yes. The remainder is divided by the factor that lengthened it, so no CPU time is forgiven. 150 new seeds pass. |
-| [A member's traffic may be 7 times the bound](bug-starved-nodes.md) in two scenarios, instead of 4 | Yes. A shard's limit is four transmissions and one more in each 4 s, and polls of 200 ms for two open epochs alone exceed 4 times the calls. | No. 7 follows from that limit for bytes, but is fitted for calls. They reached 6.3 in `starvation`, 4.1 without the searches for tunnels, and 2.3 in `clocks-ahead`. No promise bounds them. The traffic is now [lower](bug-gateway-traffic-in-outages.md), and the bound of 4 is an expected failure. |
-| [The checker accepts partial members under two groups' wrong clocks](bug-two-groups-clocks-ahead.md) | Yes. The mark is true. | It was not: one node's clock beside any outage excused every member, for the whole fault. Now only the clocks of most voters in two groups do (`partial_mark_of_a_healthy_member_needs_wrong_clocks_in_two_groups`). |
-| [A node with the installed file takes a started version from one group](bug-version-installed-while-stopped.md) | Yes. It demanded the refusal that split the groups. | Without the file, yes. What replaces the refusal with the file had no test: `refused_file_and_one_group_leave_no_node_with_its_version`. |
+| [The simulated CPU backlog ends with the starvation](bugs/simulated-starvation-outlasts-fault.md) | Yes. Queued work ran at the starved speed after the competitors had gone. | Yes. The remainder is divided by the factor that lengthened it, so no CPU time is forgiven. 150 new seeds pass. |
+| [A member's traffic may be 7 times the bound](bugs/starved-nodes.md) in two scenarios, instead of 4 | Yes. A shard's limit is four transmissions and one more in each 4 s, and polls of 200 ms for two open epochs alone exceed 4 times the calls. | No. 7 follows from that limit for bytes, but is fitted for calls. They reached 6.3 in `starvation`, 4.1 without the searches for tunnels, and 2.3 in `clocks-ahead`. No promise bounds them. The traffic is now [lower](bugs/gateway-traffic-in-outages.md), and the bound of 4 is an expected failure. |
+| [The checker accepts partial members under two groups' wrong clocks](bugs/two-groups-clocks-ahead.md) | Yes. The mark is true. | It was not: one node's clock beside any outage excused every member, for the whole fault. Now only the clocks of most voters in two groups do (`partial_mark_of_a_healthy_member_needs_wrong_clocks_in_two_groups`). |
+| [A node with the installed file takes a started version from one group](bugs/version-installed-while-stopped.md) | Yes. It demanded the refusal that split the groups. | Without the file, yes. What replaces the refusal with the file had no test: `refused_file_and_one_group_leave_no_node_with_its_version`. |
 | The set-ups of `damaged-history-names-innocent-host.py`, `ledger-refill-moves-latest-back.py`, `damaged-entry-is-served.py` and `gateway-accepts-other-parties.py` | Yes. They relied on behaviour that other fixes changed. | Yes. Each passes, and still shows its bug on a build without the fix: 00cc225, or 0.2.0 for the last. |
-| [`state` is fixed once the gateway has the result](bug-state-changes-after-final.md) | No. The promise became weaker. | No fix is possible, so it is now a known issue with a test. |
-| [A flood that exceeds a collector's link](bug-flood-marks-slow-link.md) is an expected failure again | No. Its fix was undone for a leak. | Yes. It keeps its workload, limit and assertions, and the README lists it. It ends at its first failure, but `close_does_not_truncate_a_backlog_on_a_working_link` checks the mark on all four links. |
-| [A collector's move](bug-moved-collector.md) is an expected failure again | No. Its fix was undone. | Yes, with one exporter instead of two. The case that must stay partial is in `forged_record_does_not_end_the_mark_of_a_stopped_process`. |
-| [Two tests of the measured timeout](bug-port-reuse-sets-active-timeout.md) got a third record | No. Their answers were true, but one reuse of ports leaves the same records, and not to list is preferred. | No. Nothing showed that a flood stays hidden for one more timeout. `two_records_without_times_show_the_active_timeout` and its twin for files restore both inputs, as expected failures. |
-| [The expected failure for flushes every 7 s](bug-short-flush-period.md) was replaced | No. Its input is ambiguous, but its senders are innocent and still get votes. | Stricter in rates, periods and phases, but only after 100 s of regular flushes. `single_samples_that_are_exported_every_7_s_are_no_flood` is restored, and the README names the first flushes. |
+| [`state` is fixed once the gateway has the result](bugs/state-changes-after-final.md) | No. The promise became weaker. | No fix is possible, so it is now a known issue with a test. |
+| [A flood that exceeds a collector's link](bugs/flood-marks-slow-link.md) is an expected failure again | No. Its fix was undone for a leak. | Yes. It keeps its workload, limit and assertions, and the README lists it. It ends at its first failure, but `close_does_not_truncate_a_backlog_on_a_working_link` checks the mark on all four links. |
+| [A collector's move](bugs/moved-collector.md) is an expected failure again | No. Its fix was undone. | Yes, with one exporter instead of two. The case that must stay partial is in `forged_record_does_not_end_the_mark_of_a_stopped_process`. |
+| [Two tests of the measured timeout](bugs/port-reuse-sets-active-timeout.md) got a third record | No. Their answers were true, but one reuse of ports leaves the same records, and not to list is preferred. | No. Nothing showed that a flood stays hidden for one more timeout. `two_records_without_times_show_the_active_timeout` and its twin for files restore both inputs, as expected failures. |
+| [The expected failure for flushes every 7 s](bugs/short-flush-period.md) was replaced | No. Its input is ambiguous, but its senders are innocent and still get votes. | Stricter in rates, periods and phases, but only after 100 s of regular flushes. `single_samples_that_are_exported_every_7_s_are_no_flood` is restored, and the README names the first flushes. |
 | A new script's rate was lowered before its first commit | Unknown. The history shows neither the script nor the earlier rate. | If it is `flush-period-gives-false-flood.py`, its 90% of the threshold is the old test's rate. The unit test uses 95%, and also passed at 96% to 99% with a period of 7 s. |
-| [Errors cause three transmissions of a shard](bug-unavailable-group-draws-whole-burst.md), and the unit test expects three instead of four | No, but it stated the policy that the fix changed. | Stricter in both counts and delay. A demand beyond the burst is in `faulty_group_gets_a_burst_of_transmissions_and_then_one_in_each_interval`. |
-| [A full socket is a loss for the scan window](bug-overflow-unmarked-in-later-epochs.md), not for its own epoch only | Yes. It demanded no loss in epochs that lack its probes. | Stricter. It has the exact causes of every epoch until the loss ends, and shows that there is no window gap, which the start's gap hid before. |
+| [Errors cause three transmissions of a shard](bugs/unavailable-group-draws-whole-burst.md), and the unit test expects three instead of four | No, but it stated the policy that the fix changed. | Stricter in both counts and delay. A demand beyond the burst is in `faulty_group_gets_a_burst_of_transmissions_and_then_one_in_each_interval`. |
+| [A full socket is a loss for the scan window](bugs/overflow-unmarked-in-later-epochs.md), not for its own epoch only | Yes. It demanded no loss in epochs that lack its probes. | Stricter. It has the exact causes of every epoch until the loss ends, and shows that there is no window gap, which the start's gap hid before. |
 | In the same fix, `fault_is_a_window_gap_for_the_scan_window_and_the_vote_lifetime` has `sequence_gap` instead of `socket_full` | Yes, for the same reason. | A full socket before a skipped close had no case any more. It has one again. |
-| Three tests read [the allowlist's new format](bug-damaged-allowlist.md), or expect [`outbox-v1` in a backup](bug-backup-omits-open-receipts.md) | No. What they read has changed. | Yes. They compare the same entries and the exact list of files. |
-| [Tests of fragmented flows](bug-fragmenting-tunnel-blocked.md) have three sources instead of one | No. A single flow can be a flood, but a tunnel leaves the same records, and not to block is preferred. | It was not. For reflectors, three are stricter, because one now keeps `fragment` anyway, and both counts run. The demand on one attacker had no test: `flood_of_a_single_flow_is_direct` restores it as an expected failure. |
-| [The test of a delayed flush](bug-uneven-flush.md) skipped a period and delay of over 10.5 s | No. Those senders are innocent. | No. One expected failure stood for all skipped cases, and none checked that a flood stays listed. They run again, with that demand and at most one false epoch. |
-| [The checker accepts partial members for the whole of two groups' clock fault](bug-distant-groups-move-wall-clock.md), not only around its steps | Its demand cannot be met. A gateway sees the same if its own clock and one group's are wrong, and must be partial then. | No. One case changed from a violation to excused, and a mark with any other cause passes too during that fault. Misdated votes are still violations. The demand is now a known issue, and `two_distant_groups_make_no_healthy_member_partial` is expected to fail. |
-| [`probe_fails_on_a_path_that_drops_large_packets_in_either_direction`](bug-probe-padding-fills-slow-link.md) connects with a call instead of a probe | Yes. On a slow machine its first probe stalls, and the second is then rightly not padded. | It was not: nothing showed that a probe is padded after one that was answered at once. `slow_connection_carries_one_padded_probe_in_each_interval` now does, in virtual time. |
-| [The checker accepts a partial mark after a clock's step in the last tenth of the previous epoch](bug-suspension-moves-votes.md) | It demanded more than the promise, "at most partial", which names no epoch. But it found a real cost of that fix: one forward step can now mark two epochs. | As strict as the promise, and weaker than before. It also excuses a backward step there, and a collector's step before its last heartbeat, which need no mark. Votes are checked as before. On real gateways, forward steps at 92% and 99% of an epoch marked the next; those at 85% and 89%, and a backward one, did not. |
+| Three tests read [the allowlist's new format](bugs/damaged-allowlist.md), or expect [`outbox-v1` in a backup](bugs/backup-omits-open-receipts.md) | No. What they read has changed. | Yes. They compare the same entries and the exact list of files. |
+| [Tests of fragmented flows](bugs/fragmenting-tunnel-blocked.md) have three sources instead of one | No. A single flow can be a flood, but a tunnel leaves the same records, and not to block is preferred. | It was not. For reflectors, three are stricter, because one now keeps `fragment` anyway, and both counts run. The demand on one attacker had no test: `flood_of_a_single_flow_is_direct` restores it as an expected failure. |
+| [The test of a delayed flush](bugs/uneven-flush.md) skipped a period and delay of over 10.5 s | No. Those senders are innocent. | No. One expected failure stood for all skipped cases, and none checked that a flood stays listed. They run again, with that demand and at most one false epoch. |
+| [The checker accepts partial members for the whole of two groups' clock fault](bugs/distant-groups-move-wall-clock.md), not only around its steps | Its demand cannot be met. A gateway sees the same if its own clock and one group's are wrong, and must be partial then. | No. One case changed from a violation to excused, and a mark with any other cause passes too during that fault. Misdated votes are still violations. The demand is now a known issue, and `two_distant_groups_make_no_healthy_member_partial` is expected to fail. |
+| [`probe_fails_on_a_path_that_drops_large_packets_in_either_direction`](bugs/probe-padding-fills-slow-link.md) connects with a call instead of a probe | Yes. On a slow machine its first probe stalls, and the second is then rightly not padded. | It was not: nothing showed that a probe is padded after one that was answered at once. `slow_connection_carries_one_padded_probe_in_each_interval` now does, in virtual time. |
+| [The checker accepts a partial mark after a clock's step in the last tenth of the previous epoch](bugs/suspension-moves-votes.md) | It demanded more than the promise, "at most partial", which names no epoch. But it found a real cost of that fix: one forward step can now mark two epochs. | As strict as the promise, and weaker than before. It also excuses a backward step there, and a collector's step before its last heartbeat, which need no mark. Votes are checked as before. On real gateways, forward steps at 92% and 99% of an epoch marked the next; those at 85% and 89%, and a backward one, did not. |
 
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
-[fail no epoch](bug-late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.
+[fail no epoch](bugs/late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.
 `two_groups_and_one_gateway_fail_the_epochs_of_an_outage` shows it, and is expected to fail.

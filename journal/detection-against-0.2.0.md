@@ -4,7 +4,7 @@ Both ran on seeds from 880,000, which no fix had used. The probers' seeds were o
 
 | Example | 0.2.0 | 0.3.0 |
 | --- | --- | --- |
-| `recall 880000 20`, [brute force](bug-sampled-ssh-sessions.md) at 1 in 1,000 | 751 of 769 | 742 |
+| `recall 880000 20`, [brute force](bugs/sampled-ssh-sessions.md) at 1 in 1,000 | 751 of 769 | 742 |
 | UDP floods on random ports, at 1 in 1,000 | 403 of 420 | 420 |
 | Every other class of attackers | | Equal, or one more |
 | Innocent sources | 0 of 17,600 | 0 |

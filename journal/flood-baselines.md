@@ -67,7 +67,7 @@ second, is the baseline, and heavy senders must reach the whole threshold. All `
 `gre` traffic is ordinary then, and so is UDP unless it goes to random ports of a few addresses.
 
 A destination's senders learn no usual rate while it is flooded, or exceeds its baseline by a third of the threshold.
-For 6 epochs after a flood by new heavy senders, and for a sender [on probation](bug-growing-flood.md), a twelfth suffices.
+For 6 epochs after a flood by new heavy senders, and for a sender [on probation](bugs/growing-flood.md), a twelfth suffices.
 If a sender sustains the rate of its exporter's bursts for 4 epochs, their mean becomes its usual rate.
 
 A record that lasted longer than an epoch counts at its mean rate, from its own epoch on, for its

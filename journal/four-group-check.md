@@ -34,7 +34,7 @@ took 0.4 to 2.9 s. In the two slowest, gateways had missed their first upload sl
 before they uploaded to the spare.
 
 A run with the default sketch and epochs of 10 s had 10 such faults, and shared its four cores with a test suite. Of its 19 epochs, 18 were published
-exactly. One was withheld, because five gateways had not built their sketches within either upload slot. The cause was [the checker's traffic](bug-checker-traffic-is-a-flood.md).
+exactly. One was withheld, because five gateways had not built their sketches within either upload slot. The cause was [the checker's traffic](bugs/checker-traffic-is-a-flood.md).
 
 ## 208 faults on a release build
 

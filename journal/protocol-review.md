@@ -43,10 +43,10 @@ With these fixes, I found no way for one group to set a flag, obtain a third com
 
 ## Open
 
-1. **Two histories can govern a started epoch, without two outcomes.** A faulty group withholds a signed version and its own signature of an entry. It gives one honest group the entry, and the other the version. Each then refuses what the other has, until a later version cancels the withheld one. A faulty group can stall the ledger anyway. [Since fixed](bug-withheld-version-splits-groups.md).
+1. **Two histories can govern a started epoch, without two outcomes.** A faulty group withholds a signed version and its own signature of an entry. It gives one honest group the entry, and the other the version. Each then refuses what the other has, until a later version cancels the withheld one. A faulty group can stall the ledger anyway. [Since fixed](bugs/withheld-version-splits-groups.md).
 2. The [limit on transmissions](seed-failures.md#resending-a-shard) counts only the first of consecutive connection errors. A group that reads a shard and resets the connection gets it again after at most 640 ms, within its own pacer, until the epoch ends.
 3. A forwarder charges a tunnel's responses to the target. A faulty caller can use up that target's tunnel rate at one forwarder, which matters only to parties that need a tunnel.
-4. A gateway whose wall clock is wrong can be [moved by one faulty group](#two-honest-clocks-that-differ). `--abandon` [no longer forks](bug-abandon-forks-history.md) the configuration.
+4. A gateway whose wall clock is wrong can be [moved by one faulty group](#two-honest-clocks-that-differ). `--abandon` [no longer forks](bugs/abandon-forks-history.md) the configuration.
 5. A prober can estimate a member's counts. [A later review](leak-review.md) has the open cases, and [detector-limits.md](detector-limits.md) what became of the detector's limits that this one named.
 6. A gateway and every running collector that lose their disks miss a stopped collector [unmarked](window-gaps.md#a-lost-list-of-collectors), unless `expected_collectors` names it.
 

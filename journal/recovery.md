@@ -5,10 +5,10 @@
 Groups of release 0.3.0 guessed whether they were new, restarted or restored. They exchanged four booleans, and believed the gateways' unproven
 reports. Each wrong guess had got another rule, and these remained:
 
-- Groups with empty disks looked like a new consortium, and [signed published epochs again](bug-restored-consortium-signs-second-results.md).
-- Two restored groups [believed a faulty third](bug-false-claim-of-newest-ledger.md).
-- [One member's false report](bug-false-stall-report.md) delayed results by 40 s after a restart.
-- A restored group [waited for a stopped one](bug-restored-group-waits-for-stopped-group.md) if the third had restarted.
+- Groups with empty disks looked like a new consortium, and [signed published epochs again](bugs/restored-consortium-signs-second-results.md).
+- Two restored groups [believed a faulty third](bugs/false-claim-of-newest-ledger.md).
+- [One member's false report](bugs/false-stall-report.md) delayed results by 40 s after a restart.
+- A restored group [waited for a stopped one](bugs/restored-group-waits-for-stopped-group.md) if the third had restarted.
 
 ## The rule
 

@@ -7,8 +7,8 @@ Release 0.3.0 had three weaknesses after most of a group's voters had started.
 - Voters told each other in memory when that had last happened. Each leader dated it again, and
   `restrict_records` rewrote the planner's output. That logic was outside the model check, and
   non-voters knew nothing of it. With four groups, every node signs acceptances and needs to know.
-- [Two of three voters stopped](bug-restart-stops-group.md) if one restarted while the third was down.
-- [A non-voter could keep lost entries](bug-learners-keep-lost-entries.md), if the same voter won the same term twice.
+- [Two of three voters stopped](bugs/restart-stops-group.md) if one restarted while the third was down.
+- [A non-voter could keep lost entries](bugs/learners-keep-lost-entries.md), if the same voter won the same term twice.
 
 ## Options for the fence
 

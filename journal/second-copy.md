@@ -8,7 +8,7 @@ group's upload intake, and the seal waited for the slowest one.
 | Copy first | Each shard in the memory of two nodes | Two fsynced copies |
 | **Copy on a stall** | Each shard in its evaluator's memory | The final entry, or two fsynced copies |
 
-Both were built. 0.2.0 chose the second, and [the product has since returned to the first](bug-lost-shares.md). In the second, the
+Both were built. 0.2.0 chose the second, and [the product has since returned to the first](bugs/lost-shares.md). In the second, the
 gateway is the second copy until it has its receipts, and each component also has a holder in another group.
 
 ## Latency and cost

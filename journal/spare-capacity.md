@@ -86,7 +86,7 @@ With decoys, a chosen IPv4 source among 1,000 was guessed right for 33 of 40 mem
 | Raising one of 60 days, for 30, 90 and 180 days | 173, 121, 64 | 71, 48, 25 |
 | Members of up to 1,800 and 750 sources; guessing has 520 and 217 | 212 | 83 |
 
-The standard error of the shares is 1.6 and 3.5 points. A better prober may exist. A source that starts and stops at known times moves each reading by 1 against the fresh noise, so by calculation some 10,000 epochs of that show it. A prober that forges the source [can cause that](bug-sketch-shows-source-count.md).
+The standard error of the shares is 1.6 and 3.5 points. A better prober may exist. A source that starts and stops at known times moves each reading by 1 against the fresh noise, so by calculation some 10,000 epochs of that show it. A prober that forges the source [can cause that](bugs/sketch-shows-source-count.md).
 
 ## Wrong guesses
 

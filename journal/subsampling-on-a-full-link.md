@@ -3,7 +3,7 @@
 ## Problem
 
 The gateway waits for a collector whose link is working but full. In a large flood the member was therefore absent, just when
-its votes mattered. [Truncating the backlog](bug-flood-marks-slow-link.md) had been rejected, because the position of the cut
+its votes mattered. [Truncating the backlog](bugs/flood-marks-slow-link.md) had been rejected, because the position of the cut
 shows a prober how many records preceded its own.
 
 ## Decision

@@ -6,18 +6,18 @@ It also read the TLS changes since 0.2.0 and part of the detector's new tables, 
 
 ## Findings
 
-No public mark gained a dependence on traffic. The new leaks are in the votes. One, in the [cache of login connections](bug-cache-shows-host-limit.md), is fixed.
+No public mark gained a dependence on traffic. The new leaks are in the votes. One, in the [cache of login connections](bugs/cache-shows-host-limit.md), is fixed.
 
 | Finding | Size | Test, expected to fail |
 |---|---|---|
-| A login connection that [spans a loss](bug-lost-records-of-ssh-sessions.md) does not count. So a prober's own listing shows a named member's overflow or sequence gap, although those set no public mark. | One bit an epoch | `split_connections_do_not_show_an_overflow_to_their_sender` |
+| A login connection that [spans a loss](bugs/lost-records-of-ssh-sessions.md) does not count. So a prober's own listing shows a named member's overflow or sequence gap, although those set no public mark. | One bit an epoch | `split_connections_do_not_show_an_overflow_to_their_sender` |
 | After a sequence gap, `incomplete_reports` shows whether such a connection existed. The manual stated it, without a test. | One bit an epoch | `incomplete_reports_does_not_show_the_connections_across_a_sequence_gap` |
-| The table of [short active timeouts](bug-short-active-timeout.md) admits light flows up to a public limit | 0 to 10,000 ordinary flows: an error of 35, against 2,800 | `table_of_short_timeouts_hides_the_ordinary_flows` |
-| So does the count of [deferred records](bug-short-flush-period.md) | 0 to 50,000 records of a flush: 180, against 14,000 | `limit_on_deferred_records_hides_the_records_of_a_flush` |
+| The table of [short active timeouts](bugs/short-active-timeout.md) admits light flows up to a public limit | 0 to 10,000 ordinary flows: an error of 35, against 2,800 | `table_of_short_timeouts_hides_the_ordinary_flows` |
+| So does the count of [deferred records](bugs/short-flush-period.md) | 0 to 50,000 records of a flush: 180, against 14,000 | `limit_on_deferred_records_hides_the_records_of_a_flush` |
 | Load shifts uploads by more than the manual said | [0.2 to 1.1 ms](#upload-times) | `reproductions/clocks/load-shifts-uploads.py` |
 
 The two errors are of 8 trials with 6 steps of a bisection, whose last step sets them. No fix of these was implemented. Counting a connection across a loss lists innocent clients.
-A lower limit gives false floods, and a secret higher one only [raises the number of probes](bug-detector-limits-show-traffic.md).
+A lower limit gives false floods, and a secret higher one only [raises the number of probes](bugs/detector-limits-show-traffic.md).
 
 These were only read, and have neither a test nor a size:
 
@@ -42,7 +42,7 @@ With 48,000 sources instead of 40, neither of two did.
 | Mechanism | Why |
 |---|---|
 | An overflow's loss, kept for the scan window | It only prolongs the secret vote. It is added after the window gap is decided, and has no gap of its own. |
-| A link's health at the close | It counts padded bytes, and a frame's new fields have a fixed size. [What remains](bug-backlog-marks-delayed-link.md) was known. |
+| A link's health at the close | It counts padded bytes, and a frame's new fields have a fixed size. [What remains](bugs/backlog-marks-delayed-link.md) was known. |
 | Overdue batches, and a removed collector's messages | They change the content of padded frames, or what the gateway counts. |
 | A confirmed wall clock | It follows the clocks. |
 | Slower polls after the seal deadline, shards that wait for an unavailable group, the fourth transmission | They follow the group's answers, and the header's slot. |

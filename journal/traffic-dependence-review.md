@@ -14,17 +14,17 @@ reproduced its findings, which are the last three. It did not read the detector'
 
 | Finding | Size | State | Test |
 |---|---|---|---|
-| A flood made a member partial on a link that carries its configured rate | 5 of 25 links, all of 41 to 60 Mbit/s with 50 to 250 ms each way | [Fixed](bug-flood-marks-slow-link.md) | `flood_names_no_member_while_its_link_carries_the_configured_rate` |
+| A flood made a member partial on a link that carries its configured rate | 5 of 25 links, all of 41 to 60 Mbit/s with 50 to 250 ms each way | [Fixed](bugs/flood-marks-slow-link.md) | `flood_names_no_member_while_its_link_carries_the_configured_rate` |
 | The link's limit is drawn anew for each step, so a prober who observes the link averages it out | 288 steps, one day: an error of 1.3 kB in a backlog of 0 to 100 kB, against 29 kB. The modelled prober has exact timing. | Open | `steps_hide_the_ordinary_backlog_from_a_prober` |
 | `clock_uncertain` follows a link's delay, which a flood raises | A delay of 0.6 s marks a collector with a right clock after 5,000 s. A gateway has the same bounds. | Open | `flood_that_congests_the_link_makes_no_member_partial` |
 | `slow_link` needs a backlog as well as a slow link | One bit an epoch | Open | `partial_mark_on_a_slow_link_does_not_depend_on_traffic` |
-| A pause under 0.5 s marks only if the socket overflowed | One bit an epoch | [Open](bug-pause-mark-shows-traffic.md) | `partial_mark_after_a_short_pause_does_not_depend_on_traffic` |
+| A pause under 0.5 s marks only if the socket overflowed | One bit an epoch | [Open](bugs/pause-mark-shows-traffic.md) | `partial_mark_after_a_short_pause_does_not_depend_on_traffic` |
 | A report that takes longer leaves in the late slot | 1.6 bits an epoch | Open | `upload_time_does_not_depend_on_the_duration_of_the_report` |
-| `template_lost` can be forged after a start without templates | One bit an epoch | [Open](bug-forged-datagram-withholds-epoch.md) | `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` |
+| `template_lost` can be forged after a start without templates | One bit an epoch | [Open](bugs/forged-datagram-withholds-epoch.md) | `forged_datagram_after_a_start_with_an_empty_disk_makes_no_member_partial` |
 | A frame is encoded before it leaves, and decoded before its response | [A few microseconds](#the-other-leaks) | Open | None |
-| The [timeout of a close](bug-delayed-collector-keeps-member-out.md) gives `slow_link` to a backlog on a link that carries its rate, but is delayed. A quiet epoch has no mark. | One bit an epoch, at 0.25 to 0.9 s each way | [Fixed](bug-backlog-marks-delayed-link.md), except for a flood that fills a link with over 0.5 s | `raised_rate_on_a_narrow_delayed_link_makes_no_member_partial` |
-| A [flooded link's](bug-flood-marks-slow-link.md) queue is cut at a fixed time, without secret noise. Which of a prober's sources are listed shows the link's capacity minus the ordinary counts. | Not measured. It needs a flood that exceeds the link. | Undone | `close_does_not_truncate_a_backlog_on_a_working_link` |
-| A [moved collector's](bug-moved-collector.md) mark ends once the successor has a record of each exporter | The epoch of a quiet exporter's next record, once for each move | [Undone](bug-forged-record-retires-collector.md) | `forged_record_does_not_end_the_mark_of_a_stopped_process` |
+| The [timeout of a close](bugs/delayed-collector-keeps-member-out.md) gives `slow_link` to a backlog on a link that carries its rate, but is delayed. A quiet epoch has no mark. | One bit an epoch, at 0.25 to 0.9 s each way | [Fixed](bugs/backlog-marks-delayed-link.md), except for a flood that fills a link with over 0.5 s | `raised_rate_on_a_narrow_delayed_link_makes_no_member_partial` |
+| A [flooded link's](bugs/flood-marks-slow-link.md) queue is cut at a fixed time, without secret noise. Which of a prober's sources are listed shows the link's capacity minus the ordinary counts. | Not measured. It needs a flood that exceeds the link. | Undone | `close_does_not_truncate_a_backlog_on_a_working_link` |
+| A [moved collector's](bugs/moved-collector.md) mark ends once the successor has a record of each exporter | The epoch of a quiet exporter's next record, once for each move | [Undone](bugs/forged-record-retires-collector.md) | `forged_record_does_not_end_the_mark_of_a_stopped_process` |
 
 The open findings' tests are expected to fail. These fixes were set aside on paper:
 

@@ -4,7 +4,7 @@
 
 Until 0.3.0, a version existed once every operator had signed it, and each process judged by its own clock whether it had come in time
 ([the earlier design](configuration-changes.md)). Processes disagreed, so seven background tasks retried, withdrew, distrusted and proved versions. Six defects remained,
-among them [a fork](bug-two-handovers-fork-history.md) and [a removed member that counted again](bug-restore-undoes-version.md).
+among them [a fork](bugs/two-handovers-fork-history.md) and [a removed member that counted again](bugs/restore-undoes-version.md).
 
 Now only a ledger entry creates a version, which governs from one window later. [The manual](../docs/internals/configuration-history.md) has the rules.
 The version store shrank from 1,211 lines to 278.
