@@ -178,4 +178,4 @@ The reports in [`bugs/`](bugs) still name the scripts. `git show 7cd75187:reprod
 | `consumer_ends_with_the_blocklist…` | Ids only had to increase. | They are consecutive, except for exactly one jump at each start. |
 | `cut_of_a_limit_is_what_a_built_shard_shows` | Equality had become a tolerance of 40 rows, because the model puts all probes at one position. | The model reads the probes' real positions, and must be equal. The approximation has its own test. |
 | `caller_with_a_delayed_link_of_its_own…` | It called every node, so that no forwarder was left, and it passed without its fix. | It calls four of six nodes. |
-| Expected failures that were deleted without a successor | The partial list of name servers, the state at an isolated gateway, and three cases of fragments | The first is an expected failure again. The others are limits, and have ordinary tests. |
+| Expected failures that were deleted without a successor | The partial list of name servers, the state at an isolated gateway, and three cases of fragments | The first is an expected failure again. Two cases of fragments now pass, and the other two are limits. All four are ordinary tests. |

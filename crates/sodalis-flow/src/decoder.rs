@@ -9,6 +9,7 @@ use ipnet::IpNet;
 use crate::address_space::AddressSpace;
 use crate::agent_drops::DropTable;
 use crate::bounded_map::BoundedMap;
+use crate::datagram::{ExportProtocol, MAX_EXPORTERS, Output};
 use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
 use crate::exporter::{Arrival, Exporter, RecordTables};
@@ -17,54 +18,12 @@ use crate::identity::{ExporterId, IdentityTable, StreamKey};
 use crate::selection::Selection;
 use crate::sequence::{Order, SequenceTable};
 use crate::shared_flows::SharedFlowTable;
-use crate::templated::{Definitions, FlowTable, TemplatedDecoder, Version};
+use crate::templated::{Definitions, FlowTable, TemplatedDecoder};
 use crate::{
     BatchDetails, DatagramError, ExporterCounters, ExporterHealth, ExporterPolicy, FileFormat,
     FlowRecord, OmittedRecords, RecordOrigin, RecordSelector, Rejections, SavedTemplates, netflow5,
     sflow,
 };
-
-pub(crate) const MAX_EXPORTERS: usize = 16_384;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum ExportProtocol {
-    Netflow5,
-    Templated(Version),
-    Sflow,
-}
-
-impl ExportProtocol {
-    pub fn identify_datagram(datagram: &[u8]) -> Option<Self> {
-        match datagram {
-            [0, 5, ..] => Some(Self::Netflow5),
-            [0, 9, ..] => Some(Self::Templated(Version::Netflow9)),
-            [0, 10, ..] => Some(Self::Templated(Version::Ipfix)),
-            [0, 0, 0, 5, ..] => Some(Self::Sflow),
-            _ => None,
-        }
-    }
-}
-
-/// Where a protocol decoder puts its results.
-pub(crate) struct Output<'a> {
-    pub records: &'a mut Vec<FlowRecord>,
-    pub counters: &'a mut ExporterCounters,
-    pub arrival_unix_millis: u64,
-    /// Whether the exporter may still have flows that it has not exported to this decoder.
-    pub is_new_exporter: bool,
-    pub address_space: Option<&'a AddressSpace>,
-    pub selection: Option<Selection<'a>>,
-}
-
-/// What a protocol decoder read from the header of a well-formed datagram.
-pub(crate) struct DatagramSummary {
-    /// The observation domain, engine or sub-agent that numbers its datagrams independently.
-    pub stream_id: u32,
-    pub sequence_number: u32,
-    /// The increment to the next datagram's number, if known.
-    pub sequence_increment: Option<u32>,
-    pub export_unix_seconds: Option<u32>,
-}
 
 /// An address in the order of [`IpAddr`]. Copying and comparing that type's unaligned bytes stalls
 /// the processor.

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use crate::bounded_map::BoundedMap;
-use crate::decoder::ExportProtocol;
+use crate::datagram::ExportProtocol;
 use crate::sflow;
 use crate::templated::Version;
 

@@ -8,6 +8,7 @@ mod address_space;
 mod agent_drops;
 mod bounded_map;
 mod cursor;
+mod datagram;
 mod decoder;
 mod double_metering;
 mod durations;

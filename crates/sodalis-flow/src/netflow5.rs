@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use crate::cursor::Cursor;
-use crate::decoder::{DatagramSummary, Output};
+use crate::datagram::{DatagramSummary, Output};
 use crate::uptime::{compute_uptime_duration, convert_uptime};
 use crate::{DatagramError, FlowRecord};
 

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use crate::address_space::AddressSpace;
 use crate::agent_drops::{DropTable, SamplerState};
 use crate::cursor::Cursor;
-use crate::decoder::{DatagramSummary, Output};
+use crate::datagram::{DatagramSummary, Output};
 use crate::health::SkipReason;
 use crate::packet::IpPacket;
 use crate::{DatagramError, Direction, FlowRecord, protocol};

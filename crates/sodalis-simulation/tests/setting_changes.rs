@@ -1,6 +1,8 @@
 //! Versions that each change one setting give the exact result in every epoch. The detection
 //! settings have their own test, in `sodalis-detect`.
 
+use std::time::Duration;
+
 use sodalis_protocol::config::{LayoutKey, Timing};
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
@@ -129,7 +131,8 @@ fn removed_member_contributes_from_its_old_disk_after_its_readmission() {
         gateway.kill_process();
         let readmission_epoch = record_members(MEMBER_COUNT).await;
         cluster.exempt_gateway(gateway, Epoch(removal_epoch.0 - 1)..readmission_epoch + 2);
-        cluster.wait_for_result(readmission_epoch).await;
+        let has_started = || cluster.get_current_epoch() >= readmission_epoch;
+        world.wait_until(Duration::from_secs(300), has_started).await.unwrap();
         gateway.start_process();
         cluster.check_promises(readmission_epoch + 2..readmission_epoch + 4).await;
         let result = cluster.list_results(gateway).pop().unwrap();

@@ -1,4 +1,4 @@
-//! Keeps this node's ledger and the replicated state level with each other and with the peers.
+//! Synchronizes this node's ledger with the Raft state and with its peers.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,19 +1,13 @@
 //! P8, the tolerance of a lost minority of each group, and recovery.
 
 use super::excuses::{is_absence_excused, is_failure_excused};
+use super::report::{Promise, Report};
 use super::run::Run;
-use super::{Promise, Report};
 use crate::history::Status;
 
 const RESULT_DEADLINE_MS: u64 = 30_000;
 /// The stream resumes within one default epoch of a majority's return.
 const RESUMPTION_DEADLINE_MS: u64 = 10_000;
-
-/// Whether three groups were in service between the epoch's close and its result.
-pub fn is_epoch_protected(run: &Run, epoch: u64) -> bool {
-    let interval_ms = run.get_close_ms(epoch)..=*run.get_lifetime_ms(epoch).end();
-    run.schedule.list_outages(interval_ms).next().is_none()
-}
 
 pub fn check_tolerance(run: &Run, report: &mut Report) {
     for entry in run.list_entries() {

@@ -2,11 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use super::availability::is_epoch_protected;
 use super::outages::count_nodes;
 use super::run::Run;
 use super::schedule::{get_end_ms, get_group_name, is_overlapping};
 use crate::history::{Entry, Fault, FaultKind, Progress};
+
+/// Whether three groups were in service between the epoch's close and its result.
+pub fn is_epoch_protected(run: &Run, epoch: u64) -> bool {
+    let interval_ms = run.get_close_ms(epoch)..=*run.get_lifetime_ms(epoch).end();
+    run.schedule.list_outages(interval_ms).next().is_none()
+}
 
 /// The most by which a group's time is ahead of both other groups'.
 const MAX_CLOCK_LEAD_MS: u64 = 1000;

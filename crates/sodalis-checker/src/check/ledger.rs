@@ -1,7 +1,7 @@
 //! P4, P5 and P6: the form of each result, its uniqueness, and the order.
 
+use super::report::{Promise, Report};
 use super::run::Run;
-use super::{Promise, Report};
 use crate::cluster::QUORUM;
 use crate::history::{Endpoint, Entry, Status};
 

@@ -2,8 +2,8 @@
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 
+use super::report::{Promise, Report};
 use super::run::Run;
-use super::{Promise, Report};
 use crate::cluster::GROUP_NAMES;
 use crate::history::{Consortium, Receipt};
 

@@ -5,8 +5,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
+use super::report::{Promise, Report};
 use super::run::Run;
-use super::{Promise, Report};
 use crate::history::{Entry, FaultKind, Status};
 use crate::workload::{Behavior, SCAN_THRESHOLD, SHARED_PORT, Sighting, Workload};
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use super::excuses::{has_unconfirmed_step, may_have_wrong_time, may_lose_shares};
 use super::gateway_disk::RecordHistory;
+use super::report::{Promise, Report};
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
-use super::{Promise, Report};
 use crate::cluster::QUORUM;
 use crate::history::{Endpoint, Entry, Progress, Status, Submission};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::availability::is_epoch_protected;
+use super::excuses::is_epoch_protected;
 use super::run::Run;
 use super::schedule::is_overlapping;
 use super::unacknowledged::is_unacknowledged_loss;

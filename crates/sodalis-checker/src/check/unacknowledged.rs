@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::availability::is_epoch_protected;
+use super::excuses::is_epoch_protected;
 use super::run::Run;
 use super::schedule::{get_group_name, is_overlapping};
 use crate::history::{Fault, FaultKind, Progress};

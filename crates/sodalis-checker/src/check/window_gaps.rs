@@ -1,7 +1,7 @@
 //! P2: a result marks each contributor whose scan window a fault has shortened, and no other.
 
+use super::report::{Promise, Report};
 use super::run::Run;
-use super::{Promise, Report};
 use crate::history::FaultKind;
 
 pub fn check_window_gaps(run: &Run, report: &mut Report) {

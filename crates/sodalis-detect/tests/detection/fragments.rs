@@ -157,11 +157,14 @@ fn fragmented_flood_of_a_single_flow_looks_like_a_tunnel() {
     }
 }
 
-/// A documented limit: without a listed port, the records of the two do not differ.
 #[test]
-fn three_senders_on_an_unlisted_port_look_alike_whether_they_reflect_or_not() {
-    let direct = list_vectors(create_flows(Vector::Udp, 3, 5000, 40_000));
-    let mut reflected = create_flows(Vector::Udp, 3, 3283, 400_000);
-    reflected.retain(|record| !record.is_later_fragment);
-    assert_eq!([direct, list_vectors(reflected)], [vec![], vec![]]);
+fn flood_from_one_low_source_port_is_direct() {
+    assert_eq!(list_vectors(create_flows(Vector::Udp, 3, 5000, 40_000)), [Vector::Udp]);
+}
+
+#[test]
+fn unfragmented_reflector_on_an_unlisted_port_is_not_direct() {
+    let mut records = create_flows(Vector::Udp, 3, 3283, 400_000);
+    records.retain(|record| !record.is_later_fragment);
+    assert_ne!(list_vectors(records), [Vector::Udp], "the reflector is blocked");
 }

@@ -7,10 +7,10 @@ use super::duplicates::{DuplicateFilter, Transmission};
 use super::framing::{has_export_framing, split_datagrams};
 use super::pcap::{Frame, FrameReader};
 use super::reassembly::Reassembler;
-use super::{Input, RecordSource};
+use super::source::{Input, RecordSource};
 use crate::bounded_map::BoundedMap;
 use crate::cursor::Cursor;
-use crate::decoder::{ExportProtocol, MAX_EXPORTERS};
+use crate::datagram::{ExportProtocol, MAX_EXPORTERS};
 use crate::packet::IpPacket;
 use crate::{Decoder, FlowRecord, protocol};
 

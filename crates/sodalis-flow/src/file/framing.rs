@@ -1,7 +1,7 @@
 //! Tells export datagrams from other UDP payloads that start with the same version number.
 
 use crate::cursor::Cursor;
-use crate::decoder::ExportProtocol;
+use crate::datagram::ExportProtocol;
 use crate::templated::Version;
 
 /// Returns whether the lengths within a datagram of `length` bytes agree with that length.

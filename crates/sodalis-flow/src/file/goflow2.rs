@@ -6,8 +6,8 @@ use std::num::NonZeroU32;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::source::{Input, RecordSource};
 use super::text::{LineReader, parse_address, parse_protocol, parse_time};
-use super::{Input, RecordSource};
 use crate::health::SkipReason;
 use crate::{Decoder, FlowRecord};
 

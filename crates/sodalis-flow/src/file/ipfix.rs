@@ -4,7 +4,7 @@ use std::error::Error;
 use std::io::BufRead;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use super::{Input, RecordSource, extend_to_length};
+use super::source::{Input, RecordSource, extend_to_length};
 use crate::{Decoder, FlowRecord};
 
 const HEADER_LENGTH: usize = 16;

@@ -1,7 +1,9 @@
 //! Flow files, streamed in bounded memory.
 
+mod batch;
 mod capture;
 mod duplicates;
+mod format;
 mod framing;
 mod goflow2;
 mod ipfix;
@@ -10,9 +12,9 @@ mod nfdump;
 mod pcap;
 mod reassembly;
 mod scaling;
+mod source;
 mod text;
 
-use std::error::Error;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::RangeInclusive;
@@ -22,12 +24,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use self::lookahead::Lookahead;
 use crate::decoder::TrackedFlows;
-use crate::{Decoder, ExporterHealth, ExporterId, ExporterPolicy, FlowRecord};
+use crate::{Decoder, ExporterHealth, ExporterPolicy, FlowRecord};
+pub use batch::{BatchDetails, RecordOrigin};
+pub use format::FileFormat;
+use source::{Input, RecordSource};
 
 const BATCH_RECORD_COUNT: usize = 1024;
 const MAX_OUTBOUND_RECORD_COUNT: usize = 1 << 16;
 const BUFFER_LENGTH: usize = 128 << 10;
-const COMPRESSION_EXTENSIONS: [&str; 5] = ["bz2", "gz", "gzip", "zst", "zstd"];
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
@@ -37,78 +41,9 @@ pub struct FileError {
     pub cause: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FileFormat {
-    /// RFC 5655.
-    Ipfix,
-    /// Export datagrams in pcap or pcapng.
-    Capture,
-    NfdumpCsv,
-    Goflow2Json,
-}
-
-impl FileFormat {
-    /// Returns the format that the extension names, before any compression extension.
-    pub fn identify_path(path: &Path) -> Option<Self> {
-        let name = path.file_name()?.to_string_lossy().to_ascii_lowercase();
-        let mut extensions = name.split_once('.')?.1.rsplit('.');
-        match extensions.find(|extension| !COMPRESSION_EXTENSIONS.contains(extension))? {
-            "ipfix" => Some(Self::Ipfix),
-            "pcap" | "pcapng" | "cap" => Some(Self::Capture),
-            "csv" | "tsv" => Some(Self::NfdumpCsv),
-            "jsonl" | "ndjson" | "json" => Some(Self::Goflow2Json),
-            _ => None,
-        }
-    }
-}
-
 /// Returns whether [`FlowFile::open_path`] recognizes the extension of `path`.
 pub fn is_flow_file(path: &Path) -> bool {
     FileFormat::identify_path(path).is_some()
-}
-
-/// Where and when a record of a file was exported.
-#[derive(Clone, Copy)]
-pub struct RecordOrigin {
-    pub exporter: ExporterId,
-    /// By the exporter's clock or the recorder's.
-    pub export_unix_millis: Option<u64>,
-}
-
-/// What detection needs beside the records of a batch.
-#[derive(Default)]
-pub struct BatchDetails {
-    /// The origin of each record.
-    pub origins: Vec<RecordOrigin>,
-    /// See [`crate::OmittedRecords::outbound_records`].
-    pub outbound_records: Vec<(FlowRecord, RecordOrigin)>,
-}
-
-impl BatchDetails {
-    /// Attributes the new ones of `record_count` records to `origin`, and takes its `outbound_records`.
-    pub(crate) fn add_origin(
-        &mut self,
-        origin: RecordOrigin,
-        record_count: usize,
-        outbound_records: &mut Vec<FlowRecord>,
-    ) {
-        self.origins.resize(record_count, origin);
-        self.outbound_records.extend(outbound_records.drain(..).map(|record| (record, origin)));
-    }
-}
-
-/// Decompressed bytes.
-type Input = BufReader<Box<dyn Read + Send>>;
-
-/// The reader of one format.
-trait RecordSource: Send {
-    /// Reads one message, packet, line or block of rows, and appends its records. Returns `false`
-    /// at the end of the input. An error starts with the position.
-    fn read_unit(
-        &mut self,
-        decoder: &mut Decoder,
-        records: &mut Vec<FlowRecord>,
-    ) -> Result<bool, String>;
 }
 
 struct CountingReader<R> {
@@ -356,19 +291,6 @@ impl Iterator for FlowFile {
         }
         self.unread_records.next().map(Ok)
     }
-}
-
-/// Reads from `input` until `buffer` has `length` bytes.
-fn extend_to_length(
-    input: &mut Input,
-    buffer: &mut Vec<u8>,
-    length: usize,
-) -> Result<(), Box<dyn Error>> {
-    input.take(length.saturating_sub(buffer.len()) as u64).read_to_end(buffer)?;
-    if buffer.len() < length {
-        return Err(format!("the file ends {} bytes early", length - buffer.len()).into());
-    }
-    Ok(())
 }
 
 fn decompress_input(reader: impl Read + Send + 'static) -> io::Result<Input> {

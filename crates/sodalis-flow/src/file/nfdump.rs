@@ -5,8 +5,8 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
 
 use super::scaling::{IntervalInference, ObservationPoint, undo_scaling};
+use super::source::{Input, RecordSource};
 use super::text::{LineReader, parse_address, parse_integer, parse_protocol, parse_time};
-use super::{Input, RecordSource};
 use crate::{Decoder, Direction, FlowRecord};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::io::BufRead;
 
-use super::{Input, extend_to_length};
+use super::source::{Input, extend_to_length};
 
 /// The usual snapshot length is 256 KiB.
 const MAX_BLOCK_LENGTH: usize = 16 << 20;

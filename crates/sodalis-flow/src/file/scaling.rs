@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 
 use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
-use crate::decoder::MAX_EXPORTERS;
+use crate::datagram::MAX_EXPORTERS;
 use crate::exporter::MAX_PLAUSIBLE_INTERVAL;
 
 /// This many distinct pairs of unscaled counters share a divisor with a probability of about

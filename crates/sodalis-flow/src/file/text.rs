@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::Offset;
 
-use super::Input;
+use super::source::Input;
 
 const MAX_LINE_LENGTH: u64 = 1 << 20;
 

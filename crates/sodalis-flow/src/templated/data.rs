@@ -4,16 +4,16 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use super::TemplateKey;
 use super::element::Field;
 use super::flow_table::FlowTable;
+use super::keys::TemplateKey;
 use super::options::{DomainOptions, fill_missing_intervals, has_all_intervals};
 use super::run::{RecordRun, RecordView};
 use super::sampling::{convert_flow_interval, read_stated_intervals, selects_flows};
 use super::template::Template;
 use super::time::MessageClock;
 use crate::address_space::AddressSpace;
-use crate::decoder::Output;
+use crate::datagram::Output;
 use crate::health::SkipReason;
 use crate::packet::IpPacket;
 use crate::{Direction, FlowRecord, protocol};

@@ -1,7 +1,7 @@
 //! The information elements that are read, by their numbers in the IANA IPFIX registry. NetFlow v9
 //! shares the numbering.
 
-use super::Version;
+use super::keys::Version;
 
 /// A value that the decoder reads. Several elements may supply one field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use super::domain::Announcement;
+use super::keys::{DomainKey, TemplateKey};
 use super::options::{DomainOptions, Precedence, Scope};
 use super::refresh::{MAX_PERIOD_MILLIS, compute_lifetime};
 use super::template::Definition;
-use super::{DomainKey, MAX_DOMAINS, TemplateKey, TemplatedDecoder};
+use super::{MAX_DOMAINS, TemplatedDecoder};
 use crate::bounded_map::BoundedMap;
-use crate::decoder::MAX_EXPORTERS;
+use crate::datagram::MAX_EXPORTERS;
 
 /// Twice the longest usual default of the refresh interval. A later definition may follow a change
 /// of the exporter's configuration.

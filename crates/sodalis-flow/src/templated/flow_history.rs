@@ -1,6 +1,9 @@
 //! Bounds on what was counted of the flows that the flow table does not hold: those that it has
 //! evicted, and those that an earlier decoder has seen.
 
+/// The longest usual active timeout, within which an exporter reports each of its flows.
+pub(super) const MAX_IDLE_SECONDS: u32 = 30 * 60;
+
 /// 12 MiB, allocated at the first eviction.
 const SLOT_COUNT: usize = 1 << 20;
 /// Export times are whole seconds.
@@ -40,8 +43,7 @@ impl FlowHistory {
     pub fn add_evicted_flow(&mut self, hash: u64, arrival_unix_seconds: u32, packets: u64) {
         self.slots.resize(SLOT_COUNT, Slot::default());
         let slot = &mut self.slots[hash as usize % SLOT_COUNT];
-        if arrival_unix_seconds.saturating_sub(slot.arrival_unix_seconds) > super::MAX_IDLE_SECONDS
-        {
+        if arrival_unix_seconds.saturating_sub(slot.arrival_unix_seconds) > MAX_IDLE_SECONDS {
             slot.packets = 0;
         }
         slot.arrival_unix_seconds = slot.arrival_unix_seconds.max(arrival_unix_seconds);
@@ -58,7 +60,7 @@ impl FlowHistory {
     /// Returns the most packets that were counted of the flow `hash`, if it may have been evicted.
     pub fn find_evicted_packets(&self, hash: u64, times: RecordTimes) -> Option<u64> {
         let slot = self.slots.get(hash as usize % SLOT_COUNT)?;
-        let idle_millis = u64::from(super::MAX_IDLE_SECONDS) * 1000;
+        let idle_millis = u64::from(MAX_IDLE_SECONDS) * 1000;
         let start_millis = times.start_unix_millis;
         let start_millis =
             start_millis.unwrap_or(times.arrival_unix_millis.saturating_sub(idle_millis));

@@ -3,11 +3,13 @@
 
 use std::hash::{BuildHasher, Hash};
 
-use super::MAX_IDLE_SECONDS;
-use super::flow_history::{FlowHistory, RecordTimes};
-use super::normalize::MAX_UNTIMED_TOTAL;
+use super::flow_history::{FlowHistory, MAX_IDLE_SECONDS, RecordTimes};
 use crate::FlowRecord;
 use crate::bounded_map::BoundedMap;
+
+/// The packets that count of a first total whose increase is unknown: enough for the scan rule, and for
+/// the flood rule to take the flow for a stream.
+pub(super) const MAX_UNTIMED_TOTAL: u64 = 8;
 
 /// About 32 MiB. Ended flows are evicted first, and then those with the fewest packets.
 const MAX_FLOWS: usize = 1 << 18;

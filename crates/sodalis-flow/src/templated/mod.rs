@@ -6,6 +6,7 @@ mod element;
 mod first_definitions;
 mod flow_history;
 mod flow_table;
+mod keys;
 mod normalize;
 mod omission;
 mod options;
@@ -19,14 +20,14 @@ mod time;
 
 use std::net::IpAddr;
 
-use serde::{Deserialize, Serialize};
-
 use self::data::SetContext;
 use self::domain::{Announcement, Domain};
 use self::element::Field;
 use self::first_definitions::FirstDefinitions;
 pub(crate) use self::first_definitions::SCANNED_MILLIS;
 pub(crate) use self::flow_table::FlowTable;
+pub(crate) use self::keys::Version;
+use self::keys::{DomainKey, FIRST_TEMPLATE_ID, TemplateKey};
 use self::options::{DomainOptions, Precedence};
 use self::run::RecordRun;
 pub use self::saved::SavedTemplates;
@@ -34,7 +35,7 @@ use self::template::{Definition, Template};
 use self::time::MessageClock;
 use crate::bounded_map::BoundedMap;
 use crate::cursor::Cursor;
-use crate::decoder::{DatagramSummary, Output};
+use crate::datagram::{DatagramSummary, Output};
 use crate::{DatagramError, FlowRecord};
 
 const MAX_TEMPLATES: usize = 16_384;
@@ -42,33 +43,8 @@ const MAX_DOMAINS: usize = 4096;
 /// RFC 3954 section 9 requires templates to expire. This is three times the longest usual default
 /// of the refresh interval. For IPFIX, expiry is optional.
 const NETFLOW9_LIFETIME_MILLIS: u64 = 90 * 60_000;
-/// The longest usual active timeout, within which an exporter reports each of its flows.
-const MAX_IDLE_SECONDS: u32 = 30 * 60;
 const TRUNCATED_RECORD: DatagramError = DatagramError::Truncated("variable-length data record");
 const SET_HEADER_LENGTH: usize = 4;
-const FIRST_TEMPLATE_ID: u16 = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Version {
-    Netflow9,
-    Ipfix,
-}
-
-/// An observation domain, on any source port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-struct DomainKey {
-    address: IpAddr,
-    version: Version,
-    /// `None` for the samplers that serve the exporter's domains without intervals of their own.
-    domain_id: Option<u32>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-struct TemplateKey {
-    domain: DomainKey,
-    port: u16,
-    template_id: u16,
-}
 
 struct Header {
     /// Absent in NetFlow v9, whose messages fill their datagram.

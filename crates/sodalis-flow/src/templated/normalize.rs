@@ -5,10 +5,10 @@ use super::data::SetContext;
 use super::element::Field::{self, *};
 use super::element::Format;
 use super::flow_history::RecordTimes;
-use super::flow_table::{FlowTable, Reduction, Semantics, Stage};
+use super::flow_table::{FlowTable, MAX_UNTIMED_TOTAL, Reduction, Semantics, Stage};
 use super::run::RecordView;
 use crate::FlowRecord;
-use crate::decoder::Output;
+use crate::datagram::Output;
 
 /// A template with one of these fields, or with running totals, is normalized.
 pub(super) const NORMALIZED_FIELDS: [Field; 7] =
@@ -132,10 +132,6 @@ impl SetContext<'_> {
         })
     }
 }
-
-/// The packets that count of a first total whose increase is unknown: enough for the scan rule, and for
-/// the flood rule to take the flow for a stream.
-pub(super) const MAX_UNTIMED_TOTAL: u64 = 8;
 
 /// The flags of a running total may cover its whole flow. So the rest of a long connection, to which
 /// `record` was reduced from `stated_packets`, would look like a whole short one. SYN stays if at most

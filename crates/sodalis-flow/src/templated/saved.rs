@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::domain::Domain;
+use super::keys::{DomainKey, TemplateKey};
 use super::options::{DomainOptions, SamplingProperties};
 use super::template::Definition;
-use super::{DomainKey, NETFLOW9_LIFETIME_MILLIS, TemplateKey, TemplatedDecoder};
+use super::{NETFLOW9_LIFETIME_MILLIS, TemplatedDecoder};
 
 /// The templates and options that a [`Decoder`](crate::Decoder) has learned.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -6,11 +6,11 @@ use super::element::{
     FIELD_COUNT, Field, Format, IGNORED_ELEMENT, REVERSE_BIT, Usage, convert_netflow9_scope,
     find_usage,
 };
+use super::keys::{FIRST_TEMPLATE_ID, TemplateKey, Version};
 use super::normalize::NORMALIZED_FIELDS;
 use super::omission::KeyLayout;
 use super::run::{Location, Locations, RecordRun};
 use super::sampling::RATIO_FIELDS;
-use super::{FIRST_TEMPLATE_ID, TemplateKey, Version};
 use crate::DatagramError;
 use crate::cursor::Cursor;
 

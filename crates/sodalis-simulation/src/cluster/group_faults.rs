@@ -98,7 +98,7 @@ impl GroupFault {
                         node.conditions.send_modify(|it| it.withholding = withholding)
                     });
                 };
-                set_withholding(Some(Withholding::draw_selection(world)));
+                set_withholding(Some(draw_withholding(world)));
                 sleep(duration + MIN_LASTING_FAULT_DURATION).await;
                 set_withholding(None);
             }
@@ -246,5 +246,14 @@ pub async fn run_maintenance(world: World) {
             "maintenance",
             format_args!("a result took {slowest:?}, against {healthy:?} before"),
         );
+    }
+}
+
+fn draw_withholding(world: &World) -> Withholding {
+    Withholding {
+        seed: world.draw_number(0..=u64::MAX),
+        percentage: world.draw_item(&[10, 25, 50]),
+        is_selective: world.draw_bool(0.5),
+        delay: Duration::from_millis(world.draw_item(&[150, 450, 1_800, 3_800, 60_000, 60_000])),
     }
 }

@@ -7,6 +7,7 @@ mod logging;
 mod machine;
 mod message_size;
 mod network;
+mod queueing;
 mod task_spans;
 mod transmission;
 mod withholding;

@@ -18,7 +18,6 @@ use tracing::Instrument;
 
 use super::message_size::compute_message_size;
 use super::transmission::{Departure, Failure, Hops};
-use super::withholding::find_delay;
 use super::{Conditions, Machine, Process};
 
 /// A collector's frames count when they are issued. Those that wait for a connection leave together,
@@ -377,4 +376,12 @@ async fn wait_for_outcome<T>(work: impl Future<Output = Result<T, Failure>>) -> 
         tokio::time::sleep(CONNECTION_SILENCE_TIMEOUT).await;
     }
     result.ok()
+}
+
+/// Returns the delay of a call if `client` or `server` withholds it.
+fn find_delay(client: &Machine, server: &Machine, method: &str) -> Option<Duration> {
+    let mut machines = [client, server].into_iter().enumerate();
+    let (index, withholding) =
+        machines.find_map(|(index, it)| Some((index, it.conditions.borrow().withholding?)))?;
+    withholding.find_delay([&client.identity.party, &server.identity.party], index, method)
 }

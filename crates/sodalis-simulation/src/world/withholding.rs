@@ -3,39 +3,29 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use super::{Machine, World};
+use sodalis_protocol::Party;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Withholding {
     /// Selects the procedures, and the direction in which each is affected.
-    seed: u64,
-    percentage: u64,
+    pub seed: u64,
+    pub percentage: u64,
     /// Whether each other party has its own selection.
-    is_selective: bool,
-    delay: Duration,
+    pub is_selective: bool,
+    pub delay: Duration,
 }
 
 impl Withholding {
     /// The delay is often just inside one of the product's timeouts.
-    pub fn draw_selection(world: &World) -> Self {
-        Self {
-            seed: world.draw_number(0..=u64::MAX),
-            percentage: world.draw_item(&[10, 25, 50]),
-            is_selective: world.draw_bool(0.5),
-            delay: Duration::from_millis(
-                world.draw_item(&[150, 450, 1_800, 3_800, 60_000, 60_000]),
-            ),
-        }
+    /// Returns the delay of a call of `method` between `parties`, of which the one at `party_index` withholds.
+    pub(super) fn find_delay(
+        self,
+        parties: [&Party; 2],
+        party_index: usize,
+        method: &str,
+    ) -> Option<Duration> {
+        let key = (self.seed, method, party_index, self.is_selective.then_some(parties));
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
+        (parties[0] != parties[1] && hash % 100 < self.percentage).then_some(self.delay)
     }
-}
-
-/// Returns how long a call of `method` is held back, if it is.
-pub(super) fn find_delay(client: &Machine, server: &Machine, method: &str) -> Option<Duration> {
-    let parties = [&client.identity.party, &server.identity.party];
-    let mut machines = [client, server].into_iter().enumerate();
-    let (direction, withholding) =
-        machines.find_map(|(index, it)| Some((index, it.conditions.borrow().withholding?)))?;
-    let key = (withholding.seed, method, direction, withholding.is_selective.then_some(parties));
-    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
-    (parties[0] != parties[1] && hash % 100 < withholding.percentage).then_some(withholding.delay)
 }

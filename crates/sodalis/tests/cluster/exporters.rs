@@ -22,6 +22,7 @@ const SOURCES: [(u8, u8, &[u8], u32); 5] = [
     (5, 1, &[0; 8], 9),
 ];
 const ECHO_SCANNER: (u8, u8, &[u8], u32) = (6, 1, &[8, 0, 0, 0, 0, 0, 0, 0], 5);
+const SCANNERS: [&str; 3] = ["11.0.1.0/24", "11.0.2.0/24", "11.0.6.0/24"];
 
 /// From port 50,000 to Telnet.
 const fn create_tcp_header(flags: u8) -> [u8; 20] {
@@ -63,6 +64,7 @@ fn run_program(directory: &Path, command_line: &str) {
 /// all three exports are read correctly.
 fn check_exports<V: Copy>(
     versions: [V; 3],
+    expected: &[&str],
     prepare: impl Fn(&Path),
     create_command_line: impl Fn(V, SocketAddr) -> String,
 ) {
@@ -72,18 +74,18 @@ fn check_exports<V: Copy>(
         write_packets(&cluster.get_path().join(member), index);
         prepare(&cluster.get_path().join(member));
     }
-    let result = cluster.repeat_until_released(3, || {
+    let result = cluster.repeat_until_released(expected.len(), || {
         for (member, version) in members.into_iter().zip(versions) {
             let flow_addr = cluster.get_process(member).flow_addr.unwrap();
             run_program(&cluster.get_path().join(member), &create_command_line(version, flow_addr));
         }
     });
-    assert_scanners(&result);
+    assert_scanners(&result, expected);
 }
 
 #[track_caller]
-fn assert_scanners(result: &EpochResult) {
-    assert_eq!(list_prefixes(result), ["11.0.1.0/24", "11.0.2.0/24", "11.0.6.0/24"]);
+fn assert_scanners(result: &EpochResult, expected: &[&str]) {
+    assert_eq!(list_prefixes(result), expected);
     assert_eq!(format_all(&result.sources[0].hosts), ["11.0.1.7/32"]);
     assert_eq!(format_all(result.sources[0].services.iter_flags()), ["telnet"]);
 }
@@ -94,7 +96,7 @@ fn softflowd_exports_release_exactly_the_scanners() {
         let create_command_line = |version, address| {
             format!("softflowd -d -c none -p pid -r packets.pcap -v {version} -n {address}")
         };
-        check_exports([5, 9, 10], |_| {}, create_command_line);
+        check_exports([5, 9, 10], &SCANNERS, |_| {}, create_command_line);
     }
 }
 
@@ -104,7 +106,8 @@ fn softflowd_biflows_and_other_time_formats_release_exactly_the_scanners() {
         let create_command_line = |options, address| {
             format!("softflowd -d -c none -p pid -r packets.pcap -v 10 {options} -n {address}")
         };
-        check_exports(["-b", "-A sec", "-A nano"], |_| {}, create_command_line);
+        // With `-b`, softflowd omits the ICMP type of the reverse direction.
+        check_exports(["-b", "-A sec", "-A nano"], &SCANNERS[..2], |_| {}, create_command_line);
     }
 }
 
@@ -142,7 +145,7 @@ fn pmacct_exports_release_exactly_the_scanners() {
                 }
             });
         });
-        assert_scanners(&result);
+        assert_scanners(&result, &SCANNERS);
     }
 }
 
@@ -155,7 +158,7 @@ fn nfreplay_exports_release_exactly_the_scanners() {
             run_program(directory, "nfpcapd -r packets.pcap -w flows");
             run_program(directory, "nfdump -R flows -w flows.nf");
         };
-        check_exports([5, 9, 9], convert_packets, |version, address| {
+        check_exports([5, 9, 9], &SCANNERS, convert_packets, |version, address| {
             format!("nfreplay -r flows.nf -v {version} -H {} -p {}", address.ip(), address.port())
         });
     }
