@@ -119,14 +119,13 @@ impl Policy {
     }
 
     fn select_for_output(&self, entries: &BTreeMap<IpNet, Entry>, format: &str) -> BTreeSet<IpNet> {
-        let (actions, needs_enforcement): (&[_], _) = match format {
-            "bird" | "text" => (&["block"], true),
-            "flowspec" => (&["block", "rate_limit"], true),
-            "nftables" => (&["block", "rate_limit"], false),
-            _ => (&["block", "rate_limit", "monitor"], false),
+        let actions: &[_] = match format {
+            "bird" | "text" => &["block"],
+            "flowspec" | "nftables" => &["block", "rate_limit"],
+            _ => &["block", "rate_limit", "monitor"],
         };
         let is_selected = |entry: &Entry| {
-            (self.is_enforced || !needs_enforcement)
+            (self.is_enforced || format != "text")
                 && actions.contains(&entry.action)
                 && self.output_kind.is_none_or(|kind| entry.kinds.contains(kind))
         };
@@ -174,7 +173,10 @@ fn check_outputs(gateway: &TestGateway, policy: &Policy, entries: &BTreeMap<IpNe
         let expected = policy.select_for_output(entries, format);
         wait_until(&format!("{format} has {expected:?} under {policy:?}"), || {
             let text = std::fs::read_to_string(gateway.get_path(format)).ok()?;
-            (list_mentioned_prefixes(&text) == expected).then_some(())
+            // In a dry run, BIRD gets the routes, but imports none of them.
+            let is_dry_run = !policy.is_enforced && matches!(format, "bird" | "flowspec");
+            let is_expected = text.contains("import none") == is_dry_run;
+            (is_expected && list_mentioned_prefixes(&text) == expected).then_some(())
         });
     }
 }
