@@ -102,18 +102,24 @@ impl Policy {
             releases.iter().find(|release| release.min_members >= self.min_members)?;
             let source = self.includes_prefixes.then(|| releases[0].create_source().prefix);
             let prefix = source.into_iter().chain([host]).find(|prefix| !is_exempt(prefix))?;
+            let get_kind = |release: &Release| match release.behavior {
+                Behavior::Scan => Some("scan"),
+                // Only the source has that kind, because the host has no role.
+                Behavior::UnclassifiedFlood if prefix == host => None,
+                _ => Some("flood"),
+            };
+            let kinds = BTreeSet::from_iter(releases.iter().filter_map(get_kind));
             let has_behavior = |behavior| releases.iter().any(|it| it.behavior == behavior);
             let action = if has_behavior(Behavior::Reflection) {
                 "rate_limit"
-            } else if has_behavior(Behavior::UnclassifiedFlood) && !has_behavior(Behavior::SynFlood)
+            } else if kinds.is_empty()
+                || kinds.contains("flood") && !has_behavior(Behavior::SynFlood)
             {
                 "monitor"
             } else {
                 "block"
             };
-            let get_kind =
-                |it: &Release| if it.behavior == Behavior::Scan { "scan" } else { "flood" };
-            Some((prefix, Entry { action, kinds: releases.iter().map(get_kind).collect() }))
+            Some((prefix, Entry { action, kinds }))
         };
         releases.into_iter().filter_map(create_entry).collect()
     }

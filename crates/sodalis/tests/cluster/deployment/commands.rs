@@ -263,7 +263,7 @@ async fn collector_with_an_outdated_file_asks_for_the_current_one_and_accepts_it
         timeout 60 sodalis collector --config outdated.toml";
     let config = "gateway = '127.0.0.1:1'\nconsortium = 'consortium.toml'\n\
         key_directory = 'edge1/keys'\ndata_directory = 'edge1/data'\n\
-        collector.listen = ['127.0.0.1:0']";
+        http_listen = '127.0.0.1:0'\ncollector.listen = ['127.0.0.1:0']";
     fs::write(guide.get_path("m1/outdated.toml"), config).unwrap();
     let error = guide.try_script("m1", start_collector, &[]).unwrap_err();
     assert!(error.contains("consortium.toml with the gateway's file"), "{error}");
