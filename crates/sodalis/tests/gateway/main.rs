@@ -26,7 +26,10 @@ mod model;
 mod namespace;
 mod nftables;
 mod outputs;
+mod own_floods;
+mod own_sources;
 mod policy_model;
+mod receivers;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restarts;
