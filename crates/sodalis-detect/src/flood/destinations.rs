@@ -139,8 +139,11 @@ impl Destinations {
         let runs = rows.chunk_by(FloodRow::has_totals_of);
         if self.traffic.len() > MAX_CACHED_KEY_COUNT {
             // These lookups do not depend on each other, so their cache misses overlap.
-            let is_known =
-                |key: &TrafficKey| self.get_buckets(*key).is_some_and(Buckets::has_arrivals);
+            let is_known = |key: &TrafficKey| {
+                self.traffic.get(key).is_some_and(|it| {
+                    (it.packets + it.baseline.packets > 0.0) & it.buckets.has_arrivals()
+                })
+            };
             let firsts = runs.clone().map(|run| &run[0]);
             let address_keys =
                 firsts.clone().filter(|it| has_address_total(it)).map(FloodRow::get_address_key);
