@@ -190,7 +190,6 @@ pub mod hex_array {
         if deserializer.is_human_readable() {
             return parse_hex(&String::deserialize(deserializer)?).map_err(D::Error::custom);
         }
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        bytes.try_into().map_err(|_| D::Error::invalid_length(bytes.len(), &"a fixed length"))
+        serde_bytes::deserialize(deserializer)
     }
 }

@@ -1,7 +1,9 @@
 //! What the protocol and the network layer share, so that neither depends on the other. No I/O.
 
+mod encoding;
 pub mod groups;
 pub mod ids;
+pub mod protocols;
 pub mod rpc;
 pub mod time;
 pub mod trust;

@@ -3,6 +3,10 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::encoding::{
+    DecodeError, decode_message, decode_value, embedded_message, encode_message, encode_value,
+};
+
 /// Selects a connection, so that large transfers do not delay small messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
@@ -38,8 +42,11 @@ pub enum Access {
 }
 
 /// A request type. Every procedure is idempotent, so a caller may always retry.
+///
+/// A release may append fields with a `#[serde(default)]` to the structures in a request or a
+/// response. `docs/internals/compatibility.md` has the rules.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// The name on the wire. An incompatible change of either type needs a new name.
+    /// The name on the wire. Any other change of either type needs a new name.
     const METHOD: &'static str;
     const ACCESS: Access;
     const LANE: Lane = Lane::Control;
@@ -49,25 +56,4 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Limits the attachments of such a response together, below the transport's own limit.
     const MAX_FOREIGN_ATTACHMENT_BYTES: usize = usize::MAX;
     type Response: Serialize + DeserializeOwned + Send + 'static;
-}
-
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub enum DecodeError {
-    #[error("malformed binary encoding: {0}")]
-    Malformed(#[from] postcard::Error),
-    #[error("{0} trailing bytes after the encoded value")]
-    TrailingBytes(usize),
-}
-
-/// Returns the binary (postcard) encoding of `value`.
-pub fn encode_value<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("message types have no fallible serializer")
-}
-
-/// Decodes exactly `bytes`.
-pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
-        (value, []) => Ok(value),
-        (_, rest) => Err(DecodeError::TrailingBytes(rest.len())),
-    }
 }

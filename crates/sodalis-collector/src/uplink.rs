@@ -17,7 +17,7 @@ use sodalis_net::timeouts::{
     COUNT_PRIORITY_DURATION,
 };
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, encode_message};
 use sodalis_protocol::{Epoch, LossCause, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -435,7 +435,7 @@ impl Uplink {
                     let traffic = std::mem::take(&mut self.state.lock().traffic);
                     let push =
                         PushCounts { gateway_incarnation, batches, progress, traffic, health };
-                    sender.start_message(&encode_value(&push));
+                    sender.start_message(&encode_message(&push));
                 }
             }
             let epoch = self.state.lock().find_past_epoch(0).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sodalis_base::rpc::encode_value;
+use sodalis_base::rpc::encode_message;
 use sodalis_net::CallError;
 use sodalis_net::timeouts::PROPOSAL_BATCH_INTERVAL;
 use tokio::sync::{mpsc, oneshot};
@@ -56,7 +56,7 @@ impl<S: StateMachine> RaftInstance<S> {
 
     async fn commit_batch(&self, batch: Vec<QueuedProposal<S>>) {
         let records: Vec<_> = batch.iter().flat_map(|proposal| &proposal.records).collect();
-        let result = self.commit_records(EncodedRecords(encode_value(&records).into())).await;
+        let result = self.commit_records(EncodedRecords(encode_message(&records).into())).await;
         for proposal in batch {
             // Fails if the proposer has abandoned the call.
             let _ = proposal.reply.send(result.clone());

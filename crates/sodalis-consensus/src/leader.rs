@@ -8,7 +8,7 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use openraft::{ChangeMembers, Instant as _};
 use sodalis_base::Name;
-use sodalis_base::rpc::decode_value;
+use sodalis_base::rpc::decode_message;
 use sodalis_net::CallError;
 use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
 use tokio::time::Instant;
@@ -80,7 +80,7 @@ pub async fn execute_command<S: StateMachine>(
     match command {
         Command::Propose { proposer, records } => {
             // An entry that cannot be decoded would stop every replica.
-            let decoded = match decode_value::<Vec<S::Record>>(&records.0) {
+            let decoded = match decode_message::<Vec<S::Record>>(&records.0) {
                 Ok(decoded) => decoded,
                 Err(error) => return Ok(Err(format!("cannot decode the records: {error}"))),
             };

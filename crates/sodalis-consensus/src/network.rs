@@ -17,7 +17,7 @@ use openraft::raft::{
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
-use sodalis_base::rpc::{Rpc, encode_value};
+use sodalis_base::rpc::{Rpc, encode_message};
 use sodalis_net::timeouts::compute_transfer_allowance;
 use sodalis_net::{CallError, Client, Peer};
 
@@ -132,7 +132,7 @@ impl RaftNetworkV2<RaftTypes> for RaftClient {
             true => timeouts.election,
             false => {
                 timeouts.get_write_timeout()
-                    + compute_transfer_time(encode_value(&request.entries).len())
+                    + compute_transfer_time(encode_message(&request.entries).len())
             }
         };
         let committed_count = request.leader_commit.next_index();

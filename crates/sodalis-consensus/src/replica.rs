@@ -7,7 +7,7 @@ use std::time::Duration;
 use openraft::vote::RaftLeaderId;
 use parking_lot::Mutex;
 use sodalis_base::Name;
-use sodalis_base::rpc::encode_value;
+use sodalis_base::rpc::encode_message;
 use sodalis_host::Host;
 use sodalis_net::{Client, Router};
 use tokio::sync::watch;
@@ -89,7 +89,7 @@ impl<S: StateMachine> Replica<S> {
     /// Commits `records` in order, and returns a state that includes them. They are then durable
     /// on a majority of the voters.
     pub async fn propose_records(&self, records: Vec<S::Record>) -> Result<Arc<S>, ProposeError> {
-        let records = EncodedRecords(encode_value(&records).into());
+        let records = EncodedRecords(encode_message(&records).into());
         let proposer = self.node.config.get_node_id();
         self.commit_command(Command::Propose { proposer, records }).await?;
         Ok(self.get_state())

@@ -31,7 +31,7 @@ use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::member_api::{
     GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShard,
 };
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, encode_message};
 use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{Digest, Party};
 use tokio::sync::watch;
@@ -131,7 +131,7 @@ impl Transport for Recorder {
             }
         }
         let body = if method == GetGroupStatus::METHOD {
-            encode_value(&GroupStatus {
+            encode_message(&GroupStatus {
                 unix_millis: now.as_millis() as u64,
                 error_millis: [0; 2],
                 roster: create_roster(1, &[]),
@@ -144,9 +144,9 @@ impl Transport for Recorder {
                 epoch_to_announce: None,
             })
         } else if method == UploadShard::METHOD {
-            encode_value(&create_roster(1, &[]).nodes[0].name)
+            encode_message(&create_roster(1, &[]).nodes[0].name)
         } else if method == Submit::METHOD {
-            encode_value(&SubmitResponse::Expired)
+            encode_message(&SubmitResponse::Expired)
         } else {
             std::future::pending().await
         };

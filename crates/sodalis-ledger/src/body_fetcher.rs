@@ -312,7 +312,7 @@ mod tests {
     use std::sync::Arc;
 
     use sodalis_net::{Message, Request, TimeBudget, Transport};
-    use sodalis_protocol::rpc::encode_value;
+    use sodalis_protocol::rpc::encode_message;
     use sodalis_protocol::{Digest, GroupId};
 
     use super::*;
@@ -332,7 +332,8 @@ mod tests {
             Request { method, .. }: Request,
         ) -> Result<Message, CallError> {
             let batch = EntryBatch { entries: Vec::new(), next_epoch: Epoch(0) };
-            let body = if method == GetEntries::METHOD { encode_value(&batch) } else { Vec::new() };
+            let body =
+                if method == GetEntries::METHOD { encode_message(&batch) } else { Vec::new() };
             Ok(Message { body: body.into(), attachments: vec![self.body.clone()] })
         }
 

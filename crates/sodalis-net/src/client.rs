@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sodalis_base::rpc::{Access, Lane, Rpc, decode_value};
+use sodalis_base::rpc::{Access, Lane, Rpc, decode_message};
 use sodalis_base::{GroupId, Party};
 
 use crate::candidates::CallStatistics;
@@ -150,7 +150,7 @@ impl Client {
             let response = self.transport.send_request(peer, request).await?;
             let decode = async move {
                 let Message { body, attachments } = check_response_size::<R>(response)?;
-                Ok(map(decode_value(&body).map_err(CallError::from_misbehavior)?, attachments))
+                Ok(map(decode_message(&body).map_err(CallError::from_misbehavior)?, attachments))
             };
             self.run_within_budget(&peer.party, decode).await
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sodalis_base::rpc::{Lane, Rpc, encode_value};
+use sodalis_base::rpc::{Lane, Rpc, encode_message};
 use sodalis_base::{Name, Party};
 use tokio::time::Instant;
 
@@ -61,7 +61,7 @@ impl Request {
         Self {
             lane: if is_bulk { Lane::Bulk } else { R::LANE },
             method: R::METHOD,
-            message: Message { body: encode_value(request).into(), attachments },
+            message: Message { body: encode_message(request).into(), attachments },
             deadline: compute_deadline(timeout),
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use sodalis_base::Party;
-use sodalis_base::rpc::{Access, Rpc, decode_value, encode_value};
+use sodalis_base::rpc::{Access, Rpc, decode_message, encode_message};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{CallError, Caller, Message};
@@ -59,15 +59,16 @@ impl Router {
         F: Future<Output = Result<(R::Response, Vec<Bytes>), CallError>> + Send + 'static,
     {
         let state = state.clone();
-        let handler: Handler = Box::new(move |caller, message| match decode_value(&message.body) {
-            Ok(request) => handler(state.clone(), caller, request, message.attachments)
-                .map_ok(|(response, attachments)| Message {
-                    body: encode_value(&response).into(),
-                    attachments,
-                })
-                .boxed(),
-            Err(error) => ready(Err(CallError::from_invalid_request(error))).boxed(),
-        });
+        let handler: Handler =
+            Box::new(move |caller, message| match decode_message(&message.body) {
+                Ok(request) => handler(state.clone(), caller, request, message.attachments)
+                    .map_ok(|(response, attachments)| Message {
+                        body: encode_message(&response).into(),
+                        attachments,
+                    })
+                    .boxed(),
+                Err(error) => ready(Err(CallError::from_invalid_request(error))).boxed(),
+            });
         let replaced = self.routes.insert(R::METHOD, (R::ACCESS, handler));
         assert!(replaced.is_none(), "method {} has two handlers", R::METHOD);
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::Counts;
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_value, encode_value};
+use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_message, encode_message};
 use sodalis_protocol::{Epoch, LossCause, Name};
 
 use crate::progress::{MAX_LOSS_COUNT, Progress};
@@ -92,7 +92,7 @@ pub(crate) struct CollectorState {
 
 impl Heartbeat {
     pub fn new(instance: u64, expected_collectors: BTreeSet<Name>, state: &CollectorState) -> Self {
-        let encoded = encode_value(state);
+        let encoded = encode_message(state);
         let mut state = [&(encoded.len() as u16).to_le_bytes(), &encoded[..]].concat();
         state.resize(2 + STATE_BYTES, 0);
         Self { instance, expected_collectors, state: state.into() }
@@ -103,7 +103,7 @@ impl Heartbeat {
             .state
             .split_first_chunk()
             .and_then(|(length, rest)| rest.get(..usize::from(u16::from_le_bytes(*length))));
-        decode_value(encoded.unwrap_or_default())
+        decode_message(encoded.unwrap_or_default())
     }
 }
 

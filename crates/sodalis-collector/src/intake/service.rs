@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sodalis_net::{CallError, Caller, Router};
 use sodalis_protocol::Name;
-use sodalis_protocol::rpc::decode_value;
+use sodalis_protocol::rpc::decode_message;
 use tokio::time::Instant;
 
 use super::Shared;
@@ -75,7 +75,7 @@ impl Shared {
             let (offset, messages) = instance.assembler.add_frame(&frame);
             result = Ok(offset.to_le_bytes());
             for message in &messages {
-                match decode_value(message) {
+                match decode_message(message) {
                     Ok(push) => self.accept_counts(table, &caller.name, frame.instance, push),
                     Err(error) => result = Err(CallError::from_invalid_request(error)),
                 }

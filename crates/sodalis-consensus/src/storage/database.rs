@@ -5,7 +5,7 @@ use std::io;
 use openraft::EntryPayload;
 use redb::{ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
-use sodalis_base::rpc::{DecodeError, decode_value, encode_value};
+use sodalis_base::rpc::{DecodeError, decode_value, encode_message, encode_value};
 use sodalis_host::Disk;
 
 use super::contents::{Change, Contents};
@@ -19,7 +19,8 @@ const CACHE_BYTES: usize = 8 << 20;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
-/// The version of the records and the snapshot. A database without `FORMAT_KEY` has format 1.
+/// The version of the records and the snapshot, which are extensible messages from format 3 on.
+/// A database without `FORMAT_KEY` has format 1.
 const FORMAT: u32 = 3;
 const FORMAT_KEY: &str = "format";
 const VOTE_KEY: &str = "vote";
@@ -119,13 +120,13 @@ fn upgrade_format<S: StateMachine>(transaction: &WriteTransaction) -> Result<(),
         if let EntryPayload::Normal(encoded) = &mut entry.payload {
             let records =
                 S::decode_old_records(format, &encoded.0).map_err(convert_decode_error)?;
-            encoded.0 = encode_value(&records).into();
+            encoded.0 = encode_message(&records).into();
             entries.insert(entry.log_id.index, encode_value(&entry).as_slice())?;
         }
     }
     if let Some(mut snapshot) = read_metadata::<Snapshot>(&metadata, SNAPSHOT_KEY)? {
         let state = S::decode_old_state(format, &snapshot.state).map_err(convert_decode_error)?;
-        snapshot.state = encode_value(&state).into();
+        snapshot.state = encode_message(&state).into();
         metadata.insert(SNAPSHOT_KEY, encode_value(&snapshot).as_slice())?;
     }
     metadata.insert(FORMAT_KEY, encode_value(&FORMAT).as_slice())?;

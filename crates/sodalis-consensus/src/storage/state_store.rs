@@ -9,7 +9,7 @@ use openraft::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::Mutex;
-use sodalis_base::rpc::{decode_value, encode_value};
+use sodalis_base::rpc::{decode_message, encode_message};
 use tokio::sync::watch;
 
 use super::{Change, LogStore};
@@ -106,7 +106,7 @@ impl<S: StateMachine> RaftStateMachine<RaftTypes> for StateStore<S> {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(encoded) => {
                     let records: Vec<S::Record> =
-                        decode_value(&encoded.0).map_err(io::Error::other)?;
+                        decode_message(&encoded.0).map_err(io::Error::other)?;
                     is_urgent = records.iter().any(S::is_urgent);
                     let state = Arc::make_mut(&mut self.state);
                     records.into_iter().for_each(|record| state.apply(record));
@@ -135,7 +135,7 @@ impl<S: StateMachine> RaftStateMachine<RaftTypes> for StateStore<S> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, encoded: Bytes) -> io::Result<()> {
-        let state = decode_value(&encoded).map_err(io::Error::other)?;
+        let state = decode_message(&encoded).map_err(io::Error::other)?;
         let snapshot = Snapshot { meta: meta.clone(), state: encoded };
         self.log_store.write_change(Change::SaveSnapshot(snapshot)).await?;
         (self.state, self.meta) = (Arc::new(state), meta.clone());
@@ -153,7 +153,7 @@ impl<S: StateMachine> RaftSnapshotBuilder<RaftTypes> for StateStore<S> {
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<RaftTypes, Bytes>> {
         let snapshot =
-            Snapshot { meta: self.meta.clone(), state: encode_value(&*self.state).into() };
+            Snapshot { meta: self.meta.clone(), state: encode_message(&*self.state).into() };
         self.log_store.write_change(Change::SaveSnapshot(snapshot.clone())).await?;
         Ok(snapshot.into())
     }

@@ -564,9 +564,10 @@ pub(super) mod pod_bytes {
     pub fn deserialize<'de, D: Deserializer<'de>, T: Pod>(
         deserializer: D,
     ) -> Result<Vec<T>, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        bytemuck::try_cast_slice(bytes)
-            .map(<[T]>::to_vec)
-            .map_err(|_| D::Error::invalid_length(bytes.len(), &"a whole number of observations"))
+        // A vector is only cast if its capacity is a whole number of values too.
+        let bytes = serde_bytes::ByteBuf::deserialize(deserializer)?.into_boxed_slice();
+        bytemuck::allocation::try_cast_slice_box(bytes).map(Vec::from).map_err(|(_, bytes)| {
+            D::Error::invalid_length(bytes.len(), &"a whole number of observations")
+        })
     }
 }

@@ -20,7 +20,7 @@ impl Transport for MockPeers {
         self.0.lock().push(peer.address.clone());
         tokio::time::sleep(Duration::from_millis(20)).await;
         let body = match peer.address.as_str() {
-            "healthy" => sodalis_base::rpc::encode_value(&(&peer.party, "")),
+            "healthy" => sodalis_base::rpc::encode_message(&(&peer.party, "")),
             "malformed" => vec![0xff],
             "busy" => return Err(CallError::from_unavailability("busy")),
             "refusing" => return Err(CallError::from_invalid_request("too large")),

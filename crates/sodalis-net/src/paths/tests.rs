@@ -2,7 +2,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use sodalis_base::Party;
-use sodalis_base::rpc::decode_value;
+use sodalis_base::rpc::decode_message;
 use tokio::time::timeout;
 
 use super::*;
@@ -31,7 +31,7 @@ impl Links for SmallPacketLinks {
         if request.method != ProbeTarget::METHOD {
             self.probe_route(route).await?;
         } else {
-            let ProbeTarget(target) = decode_value(&request.message.body).unwrap();
+            let ProbeTarget(target) = decode_message(&request.message.body).unwrap();
             if !carries_large_packets(Some(&route.peer), &target) {
                 pending().await
             }

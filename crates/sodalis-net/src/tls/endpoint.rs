@@ -20,7 +20,7 @@ use super::metrics::TransportMetrics;
 use super::resolver::Resolver;
 use super::socket::Socket;
 use super::threads::IoThreads;
-use super::verifier::{PROTOCOL_NAME, create_configs};
+use super::verifier::create_configs;
 use super::writer::{Outgoing, Pacer};
 use super::{Credentials, TrustStore};
 use crate::Caller;
@@ -168,8 +168,8 @@ impl Endpoint {
         &self,
         session: &CommonState,
     ) -> io::Result<(Caller, Vec<CertificateDer<'static>>)> {
-        let (Some(PROTOCOL_NAME), Some(certificates)) =
-            (session.alpn_protocol(), session.peer_certificates())
+        // rustls has refused a protocol that this process did not offer.
+        let (Some(_), Some(certificates)) = (session.alpn_protocol(), session.peer_certificates())
         else {
             return Err(create_version_error());
         };
@@ -207,7 +207,7 @@ fn explain_handshake_error(error: io::Error) -> io::Error {
 
 fn create_version_error() -> io::Error {
     create_protocol_error(format!(
-        "the peer does not support wire protocol {}; run the same Sodalis release at both ends",
-        PROTOCOL_NAME.escape_ascii()
+        "the peer shares no protocol version with release {}; upgrade the older of the two",
+        env!("CARGO_PKG_VERSION")
     ))
 }

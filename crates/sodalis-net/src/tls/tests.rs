@@ -442,11 +442,11 @@ async fn peer_with_the_previous_wire_protocol_is_refused_with_the_cause() {
     let accept =
         async { TlsAcceptor::from(Arc::new(old_server)).accept(listener.accept().await?.0).await };
     let (result, _) = tokio::join!(endpoint.connect_on_route(&route, Lane::Control), accept);
-    assert_error_contains(result, "run the same Sodalis release");
+    assert_error_contains(result, "shares no protocol version");
 
     let socket = TcpStream::connect(address).await.unwrap();
     let connect = TlsConnector::from(Arc::new(old_client)).connect(address.ip().into(), socket);
     let (result, _) =
         tokio::join!(endpoint.accept_client(listener.accept().await.unwrap().0), connect);
-    assert_error_contains(result, "run the same Sodalis release");
+    assert_error_contains(result, "shares no protocol version");
 }

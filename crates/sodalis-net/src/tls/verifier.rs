@@ -13,13 +13,12 @@ use rustls::{
     ServerConfig, SignatureScheme,
 };
 use sodalis_base::Party;
+use sodalis_base::protocols::{Protocol, list_protocol_names};
 
 use super::credentials::CurrentCredentials;
 use super::{TrustError, TrustStore};
 use crate::paths::PROBE_PADDING_LENGTH;
 
-/// The version of the framing in [`super::frame`], negotiated by ALPN.
-pub const PROTOCOL_NAME: &[u8] = b"sodalis/4";
 /// An ALPN name has at most 255 bytes.
 const PADDING_NAME_COUNT: usize = PROBE_PADDING_LENGTH.div_ceil(255);
 
@@ -51,8 +50,9 @@ pub fn create_configs(
     // No server selects the padding. With it, a path that drops large packets does not acknowledge the
     // first message, unlike a busy server.
     let padding = vec![b'-'; PROBE_PADDING_LENGTH / PADDING_NAME_COUNT];
-    client.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
-    client.alpn_protocols.resize(1 + PADDING_NAME_COUNT, padding);
+    client.alpn_protocols =
+        list_protocol_names(Protocol::list_called(own_party)).map(Vec::from).collect();
+    client.alpn_protocols.extend(vec![padding; PADDING_NAME_COUNT]);
     client.resumption = Resumption::disabled();
 
     let mut server = ServerConfig::builder_with_provider(provider)
@@ -60,7 +60,8 @@ pub fn create_configs(
         .expect("the provider has a TLS 1.3 cipher suite")
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(resolver);
-    server.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
+    server.alpn_protocols =
+        list_protocol_names(Protocol::list_served(own_party)).map(Vec::from).collect();
     server.send_tls13_tickets = 0;
     (client, server)
 }

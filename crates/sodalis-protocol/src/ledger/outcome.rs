@@ -126,7 +126,9 @@ pub(super) enum EncodedOutcome<'a> {
     /// Also holds the fields that release 0.4.0 added to an entry. It is not hashed in this form.
     Extended {
         result: Option<(Arc<Manifest>, Option<Digest>)>,
+        #[serde(with = "crate::rpc::embedded_message")]
         proposal: Option<Arc<Proposal>>,
+        #[serde(with = "crate::rpc::embedded_message")]
         checkpoint: Option<CheckpointProof>,
     },
 }

@@ -8,7 +8,7 @@ use sodalis_protocol::agreement::{Instance, Value, View};
 use sodalis_protocol::epoch::StatementSet;
 use sodalis_protocol::ledger::{AbortReason, Contributors, Decision, Entry, compute_body_hash};
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
-use sodalis_protocol::rpc::{Rpc, decode_value};
+use sodalis_protocol::rpc::{Rpc, decode_message};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, GroupSet, Name, Statement};
 use sodalis_sketch::Findings;
@@ -86,11 +86,11 @@ pub struct History {
 
 fn decode_request<R: Rpc>(exchange: &Exchange) -> Option<R> {
     let Message { body, .. } = exchange.request;
-    (exchange.method == R::METHOD).then(|| decode_value(body).expect("the client encoded it"))
+    (exchange.method == R::METHOD).then(|| decode_message(body).expect("the client encoded it"))
 }
 
 fn decode_response<R: Rpc>(exchange: &Exchange) -> Option<R::Response> {
-    decode_value(&exchange.response.as_ref().ok()?.body).ok()
+    decode_message(&exchange.response.as_ref().ok()?.body).ok()
 }
 
 impl History {

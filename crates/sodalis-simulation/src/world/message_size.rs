@@ -6,7 +6,7 @@ use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_mpc::MessageKind;
 use sodalis_net::Message;
 use sodalis_protocol::Digest;
-use sodalis_protocol::rpc::{Rpc, decode_value};
+use sodalis_protocol::rpc::{Rpc, decode_message};
 
 use super::transmission::OVERHEAD_BYTES;
 use super::{Machine, World};
@@ -33,7 +33,7 @@ pub fn compute_message_size(
         let lengths = parts.map(|part| part.len()).filter(|length| *length > MAX_SEED_BYTES);
         extra_bytes = lengths.sum::<usize>() as f64 * capacity.extra_bytes_per_share_byte;
     } else if method == DeliverMessages::METHOD
-        && let Ok(request) = decode_value(&message.body)
+        && let Ok(request) = decode_message(&message.body)
     {
         let (prepared_bytes, other_bytes) = count_gate_bytes(world, endpoints, &request, message);
         extra_bytes = other_bytes as f64 * capacity.extra_bytes_per_gate_byte;

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use sodalis_net::paths::{Links, PROBE_PADDING_LENGTH, PathSelector, Route};
 use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
 use sodalis_net::{CallError, ConnectionFailure, Message, Peer, Request, Transport};
-use sodalis_protocol::rpc::{Lane, decode_value, encode_value};
+use sodalis_protocol::rpc::{Lane, decode_message, encode_message};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Duration, Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -47,9 +47,9 @@ pub fn alter_body<T: Serialize + DeserializeOwned>(
     message: &mut Message,
     alter: impl FnOnce(&mut T),
 ) {
-    let mut value = decode_value(&message.body).expect("the body has the type of its method");
+    let mut value = decode_message(&message.body).expect("the body has the type of its method");
     alter(&mut value);
-    message.body = encode_value(&value).into();
+    message.body = encode_message(&value).into();
 }
 
 #[async_trait::async_trait]

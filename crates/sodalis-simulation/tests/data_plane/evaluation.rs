@@ -12,7 +12,7 @@ use sodalis_ledger::{GetEntries, StoreBody};
 use sodalis_mpc::MessageKind;
 use sodalis_net::CallError;
 use sodalis_protocol::ledger::AbortReason;
-use sodalis_protocol::rpc::{Rpc, decode_value};
+use sodalis_protocol::rpc::{Rpc, decode_message};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Digest, GroupSet};
 
@@ -97,7 +97,7 @@ fn channel_failure_redoes_only_its_shard() {
                     session_id: SessionId { shard_id, .. },
                     attempt_id,
                     sequence_number,
-                } = decode_value(&request.body).unwrap();
+                } = decode_message(&request.body).unwrap();
                 recorded.lock().entry(shard_id.shard).or_default().insert(attempt_id);
                 if shard_id.shard == 1
                     && sequence_number >= 20
@@ -168,7 +168,11 @@ fn withheld_epoch_has_early_gates_but_no_report_or_opening() {
         let recorded = kinds.clone();
         cluster.set_interceptor(move |_, method, request| {
             if method == DeliverMessages::METHOD
-                && decode_value::<DeliverMessages>(&request.body).unwrap().session_id.shard_id.epoch
+                && decode_message::<DeliverMessages>(&request.body)
+                    .unwrap()
+                    .session_id
+                    .shard_id
+                    .epoch
                     == EPOCH
             {
                 let payloads = request.attachments.iter();

@@ -15,7 +15,7 @@ use sodalis_mpc::MessageKind;
 use sodalis_net::{CallError, Message};
 use sodalis_protocol::GroupId::{self, A, B, C, D};
 use sodalis_protocol::member_api::UploadShard;
-use sodalis_protocol::rpc::{Rpc, decode_value};
+use sodalis_protocol::rpc::{Rpc, decode_message};
 use sodalis_protocol::submission::SubmissionHeader;
 use sodalis_protocol::{Digest, GroupSet, Party, Triple};
 use sodalis_simulation::Scenario;
@@ -46,7 +46,7 @@ fn flip_bit(bytes: &mut Bytes, byte_index: usize) {
 /// Returns `request` if it delivers messages of the engine for [`EPOCH`].
 fn decode_delivery(method: &str, request: &Message) -> Option<DeliverMessages> {
     let delivery: DeliverMessages =
-        (method == DeliverMessages::METHOD).then(|| decode_value(&request.body).unwrap())?;
+        (method == DeliverMessages::METHOD).then(|| decode_message(&request.body).unwrap())?;
     (delivery.session_id.shard_id.epoch == EPOCH).then_some(delivery)
 }
 

@@ -23,7 +23,7 @@ use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::ledger::{ChainHead, Outcome};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, encode_message};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, Gap, GroupSet, Party};
 use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, Service, Source, Vector};
@@ -100,7 +100,7 @@ impl Transport for Disconnected {
             is_fenced: false,
             epoch_to_announce: None,
         };
-        Ok(Message { body: encode_value(&status).into(), attachments: Vec::new() })
+        Ok(Message { body: encode_message(&status).into(), attachments: Vec::new() })
     }
 }
 
