@@ -5,13 +5,16 @@
 //! count and length. Calls and the Raft log use it, so that a release can append fields.
 
 use postbag::cfg::Slim;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// The protocol's version names the format, so a message needs no header.
 const MESSAGE_FORMAT: Slim = Slim::new().with_header(false);
 /// The field count and the length of a structure without fields.
 const EMPTY_STRUCTURE: &[u8] = &[0, 0];
+
+#[derive(Deserialize)]
+struct AnyStructure {}
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum DecodeError {
@@ -49,8 +52,9 @@ pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     let mut rest = bytes;
     match postbag::deserialize_buf_read(MESSAGE_FORMAT, &mut rest, Some(bytes.len())) {
+        Ok(message) if rest.is_empty() => Ok(message),
         // Only a unit type consumes nothing.
-        Ok(message) if rest.is_empty() || rest.len() == bytes.len() => Ok(message),
+        Ok(unit) if rest.len() == bytes.len() => decode_message::<AnyStructure>(bytes).map(|_| unit),
         Ok(_) => Err(DecodeError::TrailingBytes(rest.len())),
         Err(_) if bytes.is_empty() => decode_message(EMPTY_STRUCTURE)
             .map_err(|_| DecodeError::MalformedMessage("it is empty".to_owned())),
@@ -83,8 +87,6 @@ pub mod embedded_message {
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -116,6 +118,7 @@ mod tests {
     fn unit_message_can_become_a_structure() {
         assert_eq!(convert_message::<Later>(&()), Later::default());
         assert_eq!(decode_message::<()>(&encode_message(&Later::default())), Ok(()));
+        assert!(decode_message::<()>(&[0xff; 16]).is_err());
     }
 
     #[test]
