@@ -75,6 +75,7 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
     tokio::select! {
         terminated = terminate => terminated,
         Err(error) = participant.check_certificate() => Err(error),
+        unsupported = participant.wait_for_unsupported_version() => Err(unsupported.into()),
         never = participant.transport.serve_router(listener, router, ServerLimits::default()) => match never {},
         never = participant.follow_changes() => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},

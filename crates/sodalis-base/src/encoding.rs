@@ -54,7 +54,9 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeErro
     match postbag::deserialize_buf_read(MESSAGE_FORMAT, &mut rest, Some(bytes.len())) {
         Ok(message) if rest.is_empty() => Ok(message),
         // Only a unit type consumes nothing.
-        Ok(unit) if rest.len() == bytes.len() => decode_message::<AnyStructure>(bytes).map(|_| unit),
+        Ok(unit) if rest.len() == bytes.len() => {
+            decode_message::<AnyStructure>(bytes).map(|_| unit)
+        }
         Ok(_) => Err(DecodeError::TrailingBytes(rest.len())),
         Err(_) if bytes.is_empty() => decode_message(EMPTY_STRUCTURE)
             .map_err(|_| DecodeError::MalformedMessage("it is empty".to_owned())),

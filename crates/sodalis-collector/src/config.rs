@@ -24,8 +24,7 @@ pub struct CollectorConfig {
     pub consortium: PathBuf,
     pub key_directory: PathBuf,
     pub data_directory: PathBuf,
-    /// The socket for `/metrics` and `/healthz`. It must be on loopback, because the metrics
-    /// have no access control.
+    /// The socket for `/healthz`. On loopback it also serves `/metrics`, which have no access control.
     pub http_listen: SocketAddr,
     /// The rate at which the collector sends to its gateway, unless a flood needs more.
     pub link_mbit_per_second: Option<NonZeroU16>,
@@ -53,12 +52,6 @@ impl CollectorConfig {
 
     fn validate_fields(&self) -> anyhow::Result<()> {
         ensure!(is_network_address(&self.gateway), "gateway = {:?} is not host:port", self.gateway);
-        ensure!(
-            self.http_listen.ip().is_loopback(),
-            "http_listen = {} is not a loopback address; the gateway's /metrics has this \
-             collector's metrics, behind its api_token_file",
-            self.http_listen
-        );
         let rate = self.get_link_settings().mbit_per_second.get();
         ensure!(
             rate <= MAX_LINK_MBIT_PER_SECOND,

@@ -134,7 +134,7 @@ mod tests {
         assert!(warnings.contains("2935 further exporters"), "{warnings}");
 
         let (mut registry, mut text) = (Registry::default(), String::new());
-        let collector = CollectorHealth { listeners: vec![health], discarded_batches: 0 };
+        let collector = CollectorHealth { listeners: vec![health], ..Default::default() };
         register_health_metrics(&mut registry, move || {
             vec![("edge".parse().unwrap(), collector.clone())]
         });

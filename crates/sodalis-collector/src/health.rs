@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sodalis_flow::{ExporterHealth, Rejections};
+use sodalis_protocol::release::Release;
 use tokio::time::Instant;
 
 use super::OtherExporters;
@@ -18,6 +19,8 @@ pub struct CollectorHealth {
     pub listeners: Vec<ListenerHealth>,
     /// Batches of counts that were discarded from a full queue, or after their epoch had closed.
     pub discarded_batches: u64,
+    /// Absent for the embedded collector, and until a separate one has reported.
+    pub release: Option<Release>,
 }
 
 impl CollectorHealth {

@@ -3,7 +3,8 @@
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
 use sodalis_host::SystemHost;
-use sodalis_net::http::{accept_connections, create_monitoring_router};
+use sodalis_ledger::wait_for_unsupported_version;
+use sodalis_net::http::{accept_connections, create_health_router, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
@@ -54,15 +55,22 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
         vec![(name.clone(), health)]
     });
     let health_client = Client::new(transport.clone());
-    let monitoring = create_monitoring_router(registry, move || {
+    let check_health = move || {
         health_client.check_expiry().map_err(|error| error.to_string())?;
         health_uplink.check_connection()
-    });
+    };
+    // The metrics have no access control, and hint at the member's traffic.
+    let monitoring = match config.http_listen.ip().is_loopback() {
+        true => create_monitoring_router(registry, check_health),
+        false => create_health_router(check_health),
+    };
 
     tracing::info!(%party, listen = ?collector.get_addresses(), "collector started");
-    let (client, gateway) = (Client::new(transport), Peer { party, address: config.gateway });
+    let (client, gateway) =
+        (Client::new(transport.clone()), Peer { party, address: config.gateway });
     tokio::select! {
         replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
+        unsupported = wait_for_unsupported_version(versions.watch_consortium(), &transport) => Err(unsupported.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
         never = versions.follow_files() => match never {},
         never = approvals.follow_files(host, drop) => match never {},

@@ -17,6 +17,7 @@ use sodalis_net::timeouts::{
     COUNT_PRIORITY_DURATION,
 };
 use sodalis_net::{CallError, Client, Peer};
+use sodalis_protocol::release::Release;
 use sodalis_protocol::rpc::{Rpc, encode_message};
 use sodalis_protocol::{Epoch, LossCause, Name};
 use tokio::sync::watch;
@@ -245,7 +246,7 @@ impl Uplink {
             clock: TimeEstimator::new(TimeRole::Collector, host.get_unix_millis()),
             gateway_accuracy: ClockAccuracy::Unsynchronized,
             traffic: TrafficTotals::default(),
-            health: CollectorHealth::default(),
+            health: CollectorHealth { release: Some(Release::get_own()), ..Default::default() },
             failure: Some("the gateway has not answered yet".into()),
             heartbeat_time: Instant::now(),
             last_outage_epoch: None,

@@ -123,6 +123,8 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
         never = check_new_versions(&config, participant.watch_consortium()) => match never {},
         never = approvals.follow_files(participant.host.clone(), |it| gateway.set_approvals(it)) => match never {},
+        unsupported = participant.wait_for_unsupported_version() => return Err(unsupported.into()),
+        never = participant.report_release(|| intake.find_oldest_release()) => match never {},
         never = serve_collectors => match never {},
         never = participant.follow_changes() => match never {},
         served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,

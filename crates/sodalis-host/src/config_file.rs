@@ -28,7 +28,8 @@ fn parse_exact_text<T, E: Error + Send + Sync + 'static>(
     parse(&text).with_context(|| format!("invalid {}", path.display()))
 }
 
-/// Parses a secret without copying it. Fails if users other than its owner have access to it.
+/// Parses a secret without copying it. Fails if users other than its owner have access to it,
+/// unless it has the mode 440, with which an orchestrator mounts a secret for a process's group.
 pub fn parse_private_file<T, E: Error + Send + Sync + 'static>(
     path: &Path,
     parse: impl FnOnce(&str) -> Result<T, E>,
@@ -36,7 +37,10 @@ pub fn parse_private_file<T, E: Error + Send + Sync + 'static>(
     let name = path.display();
     let metadata = std::fs::metadata(path).with_context(|| format!("cannot read {name}"))?;
     let mode = metadata.permissions().mode() & 0o777;
-    ensure!(mode & 0o077 == 0, "other users have access to {name} (mode {mode:o}); run chmod 600");
+    ensure!(
+        mode & 0o077 == 0 || mode == 0o440,
+        "other users have access to {name} (mode {mode:o}); run chmod 600, or chmod 440 if the process reads it through its group"
+    );
     parse_exact_text(path, parse)
 }
 

@@ -11,9 +11,11 @@ use prometheus_client::registry::Registry;
 use sodalis_host::{Host, SystemHost, parse_file};
 use sodalis_net::tls::{Credentials, TlsTransport, TrustError, TrustStore};
 use sodalis_net::{Client, Router};
+use sodalis_protocol::release::UnsupportedVersion;
 use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
 
+use crate::releases::{self, check_release, wait_for_unsupported_version};
 use crate::versions::VersionStore;
 use crate::{SharedHistory, read_keyring};
 
@@ -68,6 +70,7 @@ impl Participant {
             opened => opened?,
         };
         transport.check_party(party)?;
+        check_release(&versions.watch_consortium(), &transport)?;
         if let Party::Group(group) = *party {
             let (history, keyring) = (versions.watch_consortium(), keyring.subscribe());
             // The group's predecessor or successor must not act as one of this operator's nodes.
@@ -113,6 +116,11 @@ impl Participant {
         Ok(())
     }
 
+    /// Returns when a version starts that this release cannot follow.
+    pub async fn wait_for_unsupported_version(&self) -> UnsupportedVersion {
+        wait_for_unsupported_version(self.watch_consortium(), &self.transport).await
+    }
+
     pub fn create_client(&self) -> Client {
         Client::new(self.transport.clone())
     }
@@ -134,8 +142,9 @@ impl Participant {
         self.versions.register_metrics(registry);
     }
 
-    /// Serves the configuration history to other processes.
+    /// Serves the configuration history and the known releases to other processes.
     pub fn add_routes(&self, router: &mut Router) {
+        releases::add_routes(router);
         self.versions.add_routes(router);
     }
 

@@ -5,6 +5,8 @@
 
 mod backoff;
 mod candidates;
+#[cfg(feature = "catalog")]
+pub mod catalog;
 pub mod certificates;
 mod client;
 pub mod http;

@@ -69,6 +69,8 @@ impl Router {
                     .boxed(),
                 Err(error) => ready(Err(CallError::from_invalid_request(error))).boxed(),
             });
+        #[cfg(feature = "catalog")]
+        crate::catalog::add_procedure::<R>();
         let replaced = self.routes.insert(R::METHOD, (R::ACCESS, handler));
         assert!(replaced.is_none(), "method {} has two handlers", R::METHOD);
     }

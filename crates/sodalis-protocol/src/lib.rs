@@ -13,6 +13,7 @@ mod loss;
 pub mod member_api;
 pub mod quorum;
 pub mod recovery;
+pub mod release;
 pub mod restart;
 mod signing;
 pub mod submission;

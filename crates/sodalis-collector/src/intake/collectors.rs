@@ -9,6 +9,7 @@ use serde::Serialize;
 use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_ARRIVAL_TIMEOUT, MAX_COUNT_DELAY,
 };
+use sodalis_protocol::release::Release;
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 use tokio::time::Instant;
 
@@ -313,6 +314,11 @@ impl CollectorTable {
             losses.insert(LossCause::CollectorListLost.into());
         }
         Some(losses)
+    }
+
+    pub fn find_oldest_release(&self) -> Option<Release> {
+        let mut releases = self.remote.values().map(|collector| collector.health.release);
+        releases.try_fold(Release::get_own(), |oldest, release| Some(oldest.min(release?)))
     }
 
     pub fn list_snapshots(&self) -> Vec<CollectorSnapshot> {

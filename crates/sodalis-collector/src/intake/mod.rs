@@ -34,6 +34,7 @@ use sodalis_host::Host;
 use sodalis_net::Router;
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::config::Timing;
+use sodalis_protocol::release::Release;
 use sodalis_protocol::{Consortium, Epoch, Gap, Loss, LossCause, Name};
 use sodalis_sketch::{Parallelism, Report};
 use tokio::sync::{Notify, OwnedMutexGuard, watch};
@@ -264,6 +265,11 @@ impl Intake {
     pub fn list_unreachable_collectors(&self) -> Vec<Name> {
         let snapshots = self.shared.collectors.borrow().list_snapshots().into_iter();
         snapshots.filter(|(_, silence, _)| *silence >= COLLECTOR_TIMEOUT).map(|c| c.0).collect()
+    }
+
+    /// Returns the oldest release of this process and the separate collectors, once all have reported.
+    pub fn find_oldest_release(&self) -> Option<Release> {
+        self.shared.collectors.borrow().find_oldest_release()
     }
 
     pub fn get_flow_history(&self) -> FlowHistory {

@@ -248,24 +248,6 @@ fn invalid_settings_name_their_cause() {
 }
 
 #[test]
-fn collector_serves_its_metrics_on_loopback_only() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("collector.toml");
-    for (http_listen, is_valid) in [("127.0.0.1:7482", true), ("0.0.0.0:7482", false)] {
-        let config = toml::toml! {
-            gateway = "gateway.invalid:7481"
-            consortium = "consortium.toml"
-            key_directory = "keys"
-            data_directory = "data"
-            http_listen = http_listen
-            collector.listen = ["127.0.0.1:2055"]
-        };
-        std::fs::write(&path, config.to_string()).unwrap();
-        assert_eq!(CollectorConfig::read_file(&path).is_ok(), is_valid, "{http_listen}");
-    }
-}
-
-#[test]
 fn documented_configurations_are_valid() {
     let manual = concat!(
         include_str!("../../../../docs/reference/collector.md"),

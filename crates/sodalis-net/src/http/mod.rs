@@ -14,21 +14,27 @@ pub use server::{MAX_CONNECTION_COUNT, STALL_TIMEOUT, accept_connections};
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves `registry` at `/metrics`. `/healthz` answers 200, or 503 with `check_health`'s error.
+/// Serves `registry` at `/metrics`, and the route of [`create_health_router`].
 pub fn create_monitoring_router(
     registry: Registry,
     check_health: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
 ) -> axum::Router {
     let registry = Arc::new(registry);
+    create_health_router(check_health)
+        .route("/metrics", get(move || async move { encode_metrics(&registry) }))
+}
+
+/// `/healthz` answers 200, or 503 with `check_health`'s error.
+pub fn create_health_router(
+    check_health: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
+) -> axum::Router {
     let get_health = move || async move {
         match check_health() {
             Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n")),
         }
     };
-    axum::Router::new()
-        .route("/metrics", get(move || async move { encode_metrics(&registry) }))
-        .route("/healthz", get(get_health))
+    axum::Router::new().route("/healthz", get(get_health))
 }
 
 fn encode_metrics(registry: &Registry) -> Response {

@@ -407,6 +407,11 @@ fn key_files_must_be_private_and_match() {
     assert_error_contains(Credentials::load_directory(directory.path()), "does not belong");
     write_file("tls.key", &issued.key_pem, 0o600);
     Credentials::load_directory(directory.path()).unwrap();
+    for (mode, is_accepted) in [(0o440, true), (0o444, false), (0o460, false)] {
+        fs::set_permissions(directory.path().join("tls.key"), Permissions::from_mode(mode))
+            .unwrap();
+        assert_eq!(Credentials::load_directory(directory.path()).is_ok(), is_accepted, "{mode:o}");
+    }
 }
 
 #[tokio::test]

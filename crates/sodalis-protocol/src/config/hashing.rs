@@ -9,7 +9,8 @@ use super::{Configuration, version1, version2};
 use crate::Digest;
 
 /// The `hash_version` of new configurations. A release that adds a setting increments it, and keeps
-/// the fields of the previous one in a module like `version2`.
+/// the fields of the previous one in a module like `version2`. Earlier releases cannot verify the new
+/// hash, so proposals keep the previous one until that release's `feature_level` has started.
 pub(super) const HASH_VERSION: u32 = 3;
 
 /// Returns the `hash_version` of release 0.1.0, whose files do not have that key.

@@ -34,6 +34,7 @@ pub use timing::{ClockKind, Timing};
 use crate::ids::generate_random_bytes;
 use crate::ids::{hex_array, is_network_address};
 use crate::quorum::Quorums;
+use crate::release::MAX_FEATURE_LEVEL;
 use crate::{Digest, Epoch, GroupId, GroupSet, Name, Party, PerGroup, PublicKey};
 
 /// The largest supported consortium.
@@ -73,6 +74,9 @@ pub struct Configuration {
     pub min_reporters: usize,
     /// An epoch with fewer contributors is withheld.
     pub min_contributors: usize,
+    /// Turns on the changes of later releases that all parties must share; see [`crate::release`].
+    #[serde(default = "crate::release::get_first_feature_level")]
+    pub feature_level: u32,
     pub layout_key: LayoutKey,
     pub timing: Timing,
     pub layout: LayoutParameters,
@@ -161,6 +165,7 @@ impl Configuration {
             monitored_prefix_count: 64,
             min_reporters: MIN_REPORTERS,
             min_contributors: MIN_CONTRIBUTORS,
+            feature_level: MAX_FEATURE_LEVEL,
             layout_key: LayoutKey(generate_random_bytes()),
             timing: Timing::default(),
             layout: LayoutParameters::default(),

@@ -9,13 +9,15 @@ use jiff::Timestamp;
 use sodalis_host::read_settings_file;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, Proposal};
+use sodalis_protocol::release::Release;
 use sodalis_protocol::{Configuration, Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
 
 /// The keys of [`Configuration`] that a settings file may set.
-const SETTINGS: [&str; 6] = [
+const SETTINGS: [&str; 7] = [
+    "feature_level",
     "min_reporters",
     "min_contributors",
     "monitored_prefix_count",
@@ -138,6 +140,15 @@ pub fn check_proposal(proposal: &Proposal, parent: Option<&Configuration>) -> an
         Some(parent) => proposal.verify_incomplete(parent)?,
         None => proposal.configuration.check_successor_of(None)?,
     }
+    // Every process would exit at the start of a level that no release implements.
+    Release::get_own().check_support(&proposal.configuration)?;
+    let (level, least_level) =
+        (proposal.configuration.feature_level, parent.map_or(1, |it| it.feature_level));
+    ensure!(
+        level >= least_level,
+        "feature_level = {level}, expected at least {least_level}, because earlier releases cannot \
+         read what a higher level has stored"
+    );
     // A party that lists a copy of another party's authority would lock that party out.
     TrustStore::new(proposal.configuration.list_authorities())
         .context("the proposal's authorities are invalid")?;

@@ -55,6 +55,17 @@ fn counts_of_all_collectors_add_up_across_losses_and_restarts() {
     assert!(metrics.contains("kernel_drops_total{") && !metrics.contains("exporter="), "{metrics}");
     assert!(metrics.contains("\nsodalis_certificate_expiry_timestamp_seconds "), "{metrics}");
     assert!(metrics.lines().all(|line| line.starts_with('#') || line.starts_with("sodalis_")));
+
+    // Beyond loopback, it serves only its health.
+    let config_path = cluster.get_process_path("m02-c2", "config.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    let (_, port) = config["http_listen"].as_str().unwrap().rsplit_once(':').unwrap();
+    config["http_listen"] = format!("0.0.0.0:{port}").into();
+    cluster.kill_process("m02-c2");
+    std::fs::write(config_path, config.to_string()).unwrap();
+    cluster.spawn_process("m02-c2", &[]);
+    wait_until("the collector is healthy", || cluster.fetch_text("m02-c2", "/healthz"));
+    assert_eq!(cluster.fetch_text("m02-c2", "/metrics"), None);
 }
 
 #[test]

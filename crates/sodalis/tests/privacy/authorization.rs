@@ -25,6 +25,8 @@ const MEMBERS: &[&str] = &["m01-c1", "m02"];
 /// Each method of a node of group a, with the `CALLERS` that reach its handler.
 const NODE_METHODS: &[(&str, &[&str])] = &[
     ("consortium.get_next_versions.v2", &CALLERS),
+    ("consortium.list_releases.v1", &CALLERS),
+    ("consortium.report_release.v1", MEMBERS),
     ("evaluation.deliver.v2", GROUPS),
     ("evaluation.hello.v2", GROUPS),
     ("evaluation.report.v1", OWN_GROUP),
