@@ -51,6 +51,7 @@ fn list_setting_changes() -> Vec<Change> {
         |it| it,
         [
             hash_version,
+            feature_level,
             consortium_id,
             version,
             previous_hash,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use prometheus_client::registry::Registry;
 use sodalis_collector::intake::Intake;
 use sodalis_collector::{
-    Assignment, Collector, CollectorConfig, CollectorSettings, CountSink, ForwardSettings,
-    ListenerHealth, TrafficTotals,
+    Assignment, Collector, CollectorSettings, CountSink, ForwardSettings, ListenerHealth,
+    TrafficTotals,
 };
 use sodalis_detect::Counts;
 use sodalis_flow::ExporterSettings;
