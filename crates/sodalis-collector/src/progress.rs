@@ -10,7 +10,7 @@ use sodalis_protocol::{Epoch, LossCause};
 pub(crate) const MAX_LOSS_COUNT: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
     /// The epoch during which the last listener started to count.
     pub start_epoch: Epoch,
     /// All counts of earlier epochs have been handed over.

@@ -1,7 +1,7 @@
 //! Calls the HTTP API of the gateway that a configuration file describes.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -27,6 +27,10 @@ pub struct GatewayArguments {
 }
 
 impl GatewayArguments {
+    pub fn get_config_path(&self) -> &Path {
+        &self.config
+    }
+
     /// Sends `body` as JSON, and returns the decoded response or the gateway's error.
     pub fn call_api<T: DeserializeOwned>(
         &self,

@@ -20,7 +20,7 @@ const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 5);
 /// Delivers counts, in [`PushFrame`]s. The gateway ignores a message that it has seen, and counts
 /// that its restored window may hold, so neither a retry nor a restart counts them twice.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct PushCounts {
+pub struct PushCounts {
     /// The newest that was known before the first frame left.
     pub gateway_incarnation: Option<u64>,
     /// Counts with the epoch in which their records arrived.
@@ -77,7 +77,7 @@ pub(crate) struct Heartbeat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CollectorState {
+pub struct CollectorState {
     /// What the listeners have counted, delivered or not.
     pub progress: Progress,
     /// Why counts of the epoch before its watermark would come too late.

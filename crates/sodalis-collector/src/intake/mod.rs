@@ -42,9 +42,9 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::{CollectorStatus, RemovalError};
+pub use messages::{CollectorState, PushCounts};
 pub(crate) use messages::{
-    CollectorState, FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts,
-    PushFrame,
+    FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushFrame,
 };
 pub(crate) use queue::{BatchQueue, get_batch_size};
 

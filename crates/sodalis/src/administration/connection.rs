@@ -19,6 +19,8 @@ use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
 use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that does not answer delays a query of all nodes by this time.
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the groups have to serve a version that they have reported.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A change that demotes the leader causes an election, which can exceed the node's proposal timeout

@@ -15,6 +15,8 @@ use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Name, Party, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
+use super::service_files::write_service_file;
+
 /// Format 2 adds `operator_key`.
 const PUBLIC_FILE_FORMAT: u32 = 2;
 
@@ -137,14 +139,14 @@ impl KeyDirectory {
             (Credentials::KEY_FILE, issued.key_pem.as_str()),
             (Credentials::CERTIFICATE_FILE, &issued.certificate_pem),
         ] {
-            write_private_file(&output_directory.join(file_name), contents, IfExists::Replace)?;
+            write_service_file(&output_directory.join(file_name), contents)?;
         }
         Ok(())
     }
 
     pub fn write_founding_marker(&self, deadline_millis: u64) -> anyhow::Result<()> {
         let path = self.0.join(FOUNDING_MARKER_FILE);
-        write_private_file(&path, &deadline_millis.to_string(), IfExists::Replace)
+        write_service_file(&path, &deadline_millis.to_string())
     }
 
     pub fn copy_signing_keys(&self, output_directory: &Path) -> anyhow::Result<()> {
@@ -153,7 +155,7 @@ impl KeyDirectory {
         }
         self.list_keys("signing")?.into_iter().try_for_each(|(number, path)| {
             let destination = output_directory.join(format!("signing-{number}.key"));
-            write_private_file(&destination, &read_secret(&path)?, IfExists::Replace)
+            write_service_file(&destination, &read_secret(&path)?)
         })
     }
 

@@ -1,6 +1,7 @@
 //! A list of prefixes on the command line.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
@@ -20,16 +21,37 @@ pub struct PrefixArguments {
 impl PrefixArguments {
     /// Fails unless all prefixes are valid, and there is at least one.
     pub fn read_prefixes(&self) -> anyhow::Result<Vec<IpNet>> {
-        let entries = self.prefixes.iter().flat_map(|argument| split_list(argument));
-        let mut prefixes = entries.map(parse_prefix).collect::<Result<Vec<_>, _>>()?;
+        let mut prefixes = Vec::new();
+        for argument in &self.prefixes {
+            prefixes.extend(parse_list(argument)?);
+        }
         if let Some(path) = &self.file {
-            for entry in read_list_file(path)? {
-                prefixes.push(
-                    parse_prefix(&entry).with_context(|| format!("invalid {}", path.display()))?,
-                );
-            }
+            prefixes.extend(read_file(path)?);
         }
         ensure!(!prefixes.is_empty(), "the list has no prefix");
         Ok(prefixes)
     }
+}
+
+/// Returns the distinct prefixes of the option `name`. Each of its `values` is a list, or a file's path.
+pub fn read_prefix_option(name: &str, values: &[String]) -> anyhow::Result<Vec<IpNet>> {
+    let mut prefixes = BTreeSet::new();
+    for value in values {
+        let list = match parse_list(value) {
+            Err(_) if Path::new(value).exists() => read_file(Path::new(value)),
+            list => list.context("it is neither a file nor a list of prefixes"),
+        };
+        prefixes.extend(list.with_context(|| format!("invalid {name}"))?);
+    }
+    ensure!(!prefixes.is_empty(), "{name} has no prefix");
+    Ok(Vec::from_iter(prefixes))
+}
+
+fn parse_list(text: &str) -> anyhow::Result<Vec<IpNet>> {
+    split_list(text).map(parse_prefix).collect()
+}
+
+fn read_file(path: &Path) -> anyhow::Result<Vec<IpNet>> {
+    let prefixes = read_list_file(path)?.into_iter().map(|entry| parse_prefix(&entry));
+    prefixes.collect::<Result<_, _>>().with_context(|| format!("invalid {}", path.display()))
 }

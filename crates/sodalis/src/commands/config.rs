@@ -28,20 +28,34 @@ pub enum Arguments {
 
 #[tokio::main]
 pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result<()> {
-    let table: toml::Table = sodalis_host::read_toml_file(&file)?;
-    let (role, connection) = if table.contains_key("group") || table.contains_key("voters") {
-        let config = NodeConfig::read_file(&file)?;
+    let (role, connection) = check_file(&file)?;
+    let (history, _) = get_history(&connection);
+    let latest = history.get_latest();
+    println!("{}: a valid {role} of {}", file.display(), connection.transport.get_identity().party);
+    println!("configuration version {}, fingerprint {}", latest.version, latest.compute_hash());
+    println!(
+        "the certificate expires at {}",
+        Timestamp::from_second(connection.transport.get_expiry_seconds())?
+    );
+    Ok(())
+}
+
+/// Returns the role of the process whose configuration is valid, and a connection with its keys.
+pub fn check_file(file: &Path) -> anyhow::Result<(&'static str, Connection)> {
+    let table: toml::Table = sodalis_host::read_toml_file(file)?;
+    Ok(if table.contains_key("group") || table.contains_key("voters") {
+        let config = NodeConfig::read_file(file)?;
         config.create_replica_config().validate_fields()?;
-        let connection = check_keys(&file, Party::Group(config.group), &config.key_directory)?;
+        let connection = check_keys(file, Party::Group(config.group), &config.key_directory)?;
         check_node_address(&config, &connection)?;
         ("node", connection)
     } else if table.contains_key("gateway") {
-        check_exporters(&CollectorConfig::read_file(&file)?.collector)?;
-        ("collector", Connection::open_with_config(&file)?)
+        check_exporters(&CollectorConfig::read_file(file)?.collector)?;
+        ("collector", Connection::open_with_config(file)?)
     } else {
-        let config = GatewayConfig::read_file(&file)?;
+        let config = GatewayConfig::read_file(file)?;
         let connection =
-            check_keys(&file, Party::Member(config.member.clone()), &config.key_directory)?;
+            check_keys(file, Party::Member(config.member.clone()), &config.key_directory)?;
         let (history, epoch) = get_history(&connection);
         let member_settings = config.get_member_settings();
         for version in history.list_versions_from(epoch) {
@@ -66,16 +80,7 @@ pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result
         config.blocklist.read_root_zone()?;
         config.blocklist.check_root_zone().inspect(|warning| eprintln!("warning: {warning}"));
         ("gateway", connection)
-    };
-    let (history, _) = get_history(&connection);
-    let latest = history.get_latest();
-    println!("{}: a valid {role} of {}", file.display(), connection.transport.get_identity().party);
-    println!("configuration version {}, fingerprint {}", latest.version, latest.compute_hash());
-    println!(
-        "the certificate expires at {}",
-        Timestamp::from_second(connection.transport.get_expiry_seconds())?
-    );
-    Ok(())
+    })
 }
 
 /// Returns the history, and the current epoch.

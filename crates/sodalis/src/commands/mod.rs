@@ -7,9 +7,11 @@ mod collector;
 mod config;
 mod consortium;
 mod decode;
+mod diagnose;
 mod explain;
 mod gateway;
 mod group;
+mod join;
 mod keys;
 mod recovery;
 mod sample;
@@ -28,6 +30,10 @@ pub enum Command {
     Cluster(cluster::Arguments),
     /// Run a local consortium with synthetic traffic, and print its results
     Demo(demo::Arguments),
+    /// Write a new member's gateway directory, and check it
+    Join(join::Arguments),
+    /// Follow the flows through a running gateway, and name the first stage that fails
+    Diagnose(diagnose::Arguments),
     /// Show why an address is or is not in a gateway's blocklist
     Explain(explain::Arguments),
     /// Change or list the addresses that a gateway never blocks or reports
@@ -57,11 +63,14 @@ pub enum Command {
     Recovery(recovery::Arguments),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command
+    #[command(hide = true)]
+    ManualPages { output_directory: std::path::PathBuf },
     /// Show what one member would report from its flow files, without a cluster
     Evaluate(evaluate::Arguments),
     /// Run recorded flows through a local cluster
     Replay(replay::Arguments),
-    /// Show group health, epoch lag and late members
+    /// Show group health, releases, epoch lag and late members
     Status(status::Arguments),
     /// Check the signatures, hash chain and order of saved results
     Verify(verify::Arguments),
@@ -76,6 +85,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(arguments) => cluster::run_command(arguments),
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Allowlist(arguments) => allowlist::run_command(arguments),
+        Command::Join(arguments) => join::run_command(arguments),
+        Command::Diagnose(arguments) => diagnose::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),
@@ -92,6 +103,10 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             clap_complete::generate(shell, &mut command, "sodalis", &mut script);
             print!("{}", String::from_utf8(script)?);
             Ok(())
+        }
+        Command::ManualPages { output_directory } => {
+            let command = <crate::CommandLine as clap::CommandFactory>::command();
+            Ok(clap_mangen::generate_to(command, output_directory)?)
         }
         Command::Evaluate(arguments) => evaluate::run_command(arguments),
         Command::Replay(arguments) => replay::run_command(arguments),

@@ -1,7 +1,8 @@
 //! `sodalis sample`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use ipnet::IpNet;
 use sodalis_host::{IfExists, write_private_file};
 use sodalis_host::{parse_file, parse_private_file};
 use sodalis_protocol::{Consortium, Digest};
@@ -28,12 +29,29 @@ pub struct Arguments {
 /// Prints the `unused_space` line of a gateway's configuration.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let consortium: Consortium = parse_file(&arguments.consortium, str::parse)?;
-    let count = consortium.get_latest().monitored_prefix_count;
     let unused_space = arguments.unused_space.read_prefixes()?;
-    if !arguments.allow_whole_space {
-        check_sample_size(&unused_space, count)?;
+    let sample = draw_member_sample(
+        &unused_space,
+        &consortium,
+        &arguments.keys,
+        arguments.allow_whole_space,
+    )?;
+    println!("unused_space = {}", toml::Value::try_from(sample)?);
+    Ok(())
+}
+
+/// Draws with the seed in `key_directory`, which the first call creates.
+pub fn draw_member_sample(
+    unused_space: &[IpNet],
+    consortium: &Consortium,
+    key_directory: &Path,
+    allows_whole_space: bool,
+) -> anyhow::Result<Vec<IpNet>> {
+    let count = consortium.get_latest().monitored_prefix_count;
+    if !allows_whole_space {
+        check_sample_size(unused_space, count)?;
     }
-    let seed_path = arguments.keys.join("sample.key");
+    let seed_path = key_directory.join("sample.key");
     if !seed_path.exists() {
         write_private_file(
             &seed_path,
@@ -44,7 +62,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let seed = parse_private_file(&seed_path, |text| {
         text.trim().parse().map_err(std::io::Error::other::<String>)
     })?;
-    let sample = draw_sample(&unused_space, count, seed)?;
-    println!("unused_space = {}", toml::Value::try_from(sample)?);
-    Ok(())
+    draw_sample(unused_space, count, seed)
 }

@@ -15,7 +15,9 @@ use self::session::Session;
 use crate::administration::connection::ConnectionArguments;
 use crate::administration::differences::{print_proposal, print_version};
 use crate::administration::keys::KeyDirectory;
+use crate::administration::progress::FutureVersion;
 use crate::administration::proposal::Changes;
+use crate::administration::service_files::write_service_file;
 use crate::administration::signatures::{SignatureFile, assemble_first_version, check_own_keys};
 
 #[derive(clap::Args)]
@@ -134,6 +136,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let proposal = changes.create_proposal(parent)?;
             print_proposal(&proposal, parent)?;
             if let Some(path) = output {
+                if let (Ok(connection), Some(parent)) = (session.get_connection(), parent) {
+                    let proposed = &proposal.configuration;
+                    print!("{}", FutureVersion::query_groups(connection, proposed, parent).await);
+                }
                 return write_toml_file(&path, &proposal.configuration);
             }
             let signature = sign.then(|| SignatureFile::sign_proposal(&proposal, parent, &keys));
@@ -176,7 +182,12 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             write_private_file(&output, &history.encode_file(), IfExists::Replace)
         }
         Action::Install { history, fingerprint } => {
-            install_history(&history, &history_path, fingerprint, &keys)
+            let previous = Session::read_history(&history_path)?;
+            let installed = install_history(&history, &history_path, fingerprint, &keys)?;
+            print_version(
+                installed.get_latest(),
+                previous.get_history().map(Consortium::get_latest),
+            )
         }
     }
 }
@@ -202,12 +213,13 @@ async fn approve_operators(session: &Session, reference: &str) -> anyhow::Result
     Ok(())
 }
 
-fn install_history(
+/// Replaces `destination` with the history in `source`, and returns that history.
+pub fn install_history(
     source: &Path,
     destination: &Path,
     fingerprint: Digest,
     keys: &KeyDirectory,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Consortium> {
     let approved: Consortium = parse_file(source, str::parse)?;
     let latest = approved.get_latest();
     ensure!(
@@ -236,8 +248,8 @@ fn install_history(
             check_own_keys(version, installed, &own)?;
         }
     }
-    print_version(latest, installed)?;
-    write_private_file(destination, &approved.encode_file(), IfExists::Replace)
+    write_service_file(destination, &approved.encode_file())?;
+    Ok(approved)
 }
 
 fn read_signatures(paths: &[PathBuf]) -> anyhow::Result<Vec<SignatureFile>> {

@@ -11,7 +11,8 @@ use sodalis_protocol::{Configuration, Consortium, Digest, Party};
 
 use crate::administration::connection::Connection;
 use crate::administration::differences::print_proposal;
-use crate::administration::pool::{fetch_proposals, find_missing_approvals, print_progress};
+use crate::administration::pool::{fetch_proposals, find_missing_approvals};
+use crate::administration::progress::ProposalProgress;
 use crate::administration::proposal::check_proposal;
 use crate::administration::signatures::SignatureFile;
 
@@ -138,7 +139,7 @@ impl Session {
         }
         let request = SubmitProposal(proposal);
         connection.call_group(group, &request).await?;
-        print_progress(connection, &request.0).await;
+        print!("{}", ProposalProgress::query_groups(connection, &request.0).await);
         Ok(())
     }
 }

@@ -105,7 +105,6 @@ impl Deployment {
                 .map(|it| it.as_str())
                 .eq(&self.members)
         );
-        self.install_history("m6");
         self.start_gateway("m6");
     }
 

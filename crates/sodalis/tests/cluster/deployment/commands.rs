@@ -24,13 +24,8 @@ use super::{Guide, INSTALL};
 fn set_up_member() -> (Guide, String) {
     let mut guide = super::create_keys();
     let comparison = super::assemble_first_version(&mut guide);
-    guide.run_block(
-        "m1",
-        INSTALL,
-        &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())],
-    );
     let variables = [
-        ("MEMBER", "m1"),
+        ("FINGERPRINT", comparison.split_whitespace().last().unwrap()),
         ("HOST", "127.0.0.1"),
         ("ADDRESS_SPACE", "198.18.0.0/16"),
         ("UNUSED_SPACE", "198.18.128.0/17"),

@@ -23,7 +23,17 @@ const GUIDE: &str = concat!(
     include_str!("../../../../../docs/runbooks/maintenance.md"),
 );
 /// What differs on one machine, and in a test that cannot wait for two days.
-const SUBSTITUTIONS: [(&str, &str); 4] = [
+const SUBSTITUTIONS: [(&str, &str); 8] = [
+    (
+        "--member \"$MEMBER\"",
+        "--member \"$MEMBER\"; cp keys/public.toml \"$EXCHANGE/$MEMBER.public.toml\"",
+    ),
+    (
+        "sodalis join",
+        "sodalis join --output gateway --data-directory data --listen $HOST:2055 --http-listen $HOST:7480",
+    ),
+    ("sodalis diagnose", "sodalis diagnose --config gateway/gateway.toml"),
+    ("sodalis status\n", "sodalis status --config gateway/gateway.toml\n"),
     ("/var/lib/sodalis", "data"),
     ("\"0.0.0.0:", "\"$HOST:"),
     ("\"127.0.0.1:", "\"$HOST:"),

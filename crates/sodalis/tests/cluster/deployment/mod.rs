@@ -3,6 +3,7 @@
 mod changes;
 mod commands;
 mod guide;
+mod joining;
 
 use std::fs;
 use std::net::IpAddr;
@@ -27,7 +28,9 @@ const AGREE: &str = "Agree on a configuration";
 const REPLACE_NODE: &str = "Replace the node";
 const CREATE_MEMBER_KEYS: (&str, usize) = ("Create the member's keys", 0);
 const INSTALL: (&str, usize) = ("Install the configuration", 0);
-const SHOW_STATUS: (&str, usize) = ("Send flows", 0);
+const SHOW_STATUS: (&str, usize) = ("Find a fault", 0);
+const JOIN: (&str, usize) = ("Set up a gateway", 0);
+const DIAGNOSE: (&str, usize) = ("Send flows", 0);
 const MAINTAIN: &str = "Stop a whole group";
 const SCANNER: &str = "11.1.2.3";
 /// The deadlines are long, so that a loaded machine delays an epoch instead of failing it.
@@ -100,8 +103,7 @@ impl Deployment {
             self.operators.map(|operator| self.run_as_operator(operator, (AGREE, 1), &[]));
         let fingerprint = outputs[2].split_whitespace().last().unwrap();
         self.run_as_operator(self.operators[0], (AGREE, 2), &[]);
-        let parties = self.operators.iter().map(|operator| operator.directory);
-        for party in parties.chain(self.members.iter().map(String::as_str)) {
+        for party in self.operators.map(|operator| operator.directory) {
             self.guide.run_block(party, INSTALL, &[("FINGERPRINT", fingerprint)]);
         }
     }
@@ -122,15 +124,18 @@ impl Deployment {
     /// Starts the gateway, and a scanner that probes its monitored sample.
     fn start_gateway(&mut self, member: &str) {
         let host = self.guide.get_host(get_gateway_machine(member));
+        let fingerprint = self.read_consortium().get_latest().compute_hash().to_string();
         let variables = [
-            ("MEMBER", member),
+            ("FINGERPRINT", &*fingerprint),
             ("HOST", &host),
             ("GATEWAY", &host),
             ("ADDRESS_SPACE", "198.18.0.0/16"),
             ("UNUSED_SPACE", "198.18.128.0/17"),
             ("ROUTERS", "127.0.0.0/8"),
+            ("ROUTER", "127.0.0.1"),
         ];
-        self.guide.run_block(member, ("Set up a gateway", 0), &variables);
+        let output = self.guide.run_block(member, JOIN, &variables);
+        assert_output(&output, self.guide.get_expected_output(JOIN));
         self.guide.run_block(member, ("Add a collector", 0), &variables);
         self.guide.start_service("gateway", &format!("{member}/gateway"));
 
@@ -292,6 +297,21 @@ impl Deployment {
         });
     }
 
+    fn wait_for_releases(&mut self) {
+        let release = env!("CARGO_PKG_VERSION");
+        self.wait_for_status(&format!("group d: {release}\nrelease of the members: {release}\n"));
+        wait_until("the JSON output has the same releases", || {
+            let script = "sodalis status --json --config gateway/gateway.toml";
+            let output = self.guide.try_script("m2", script, &[]).ok()?;
+            let status: serde_json::Value = serde_json::from_str(&output).unwrap();
+            assert_eq!(status["is_healthy"], true);
+            (status["releases"]["members"]["m1"]["release"] == release
+                && status["releases"]["nodes"]["a"]["a1"]["release"] == release
+                && status["last_epoch"]["contributors"][0] == "m1")
+                .then_some(())
+        });
+    }
+
     fn verify_ledger(&self) {
         let results = self.wait_for_gateway_text("m6", "/v1/epochs?after=0");
         fs::write(self.guide.get_path("m6/results.jsonl"), results).unwrap();
@@ -339,6 +359,9 @@ fn follow_guide(waits_for_versions: bool) {
         deployment.wait_for_all_members(deployment.read_consortium().get_genesis().next_epoch);
     let status = deployment.guide.run_block("m2", SHOW_STATUS, &[]);
     assert!(status.contains("group c: leader c"), "{status}");
+    let diagnosis = deployment.guide.run_block("m2", DIAGNOSE, &[]);
+    assert_output(&diagnosis, deployment.guide.get_expected_output(DIAGNOSE));
+    deployment.wait_for_releases();
     assert_eq!(deployment.guide.receive_notification(), "WATCHDOG_USEC=60000000\nWATCHDOG=1\n");
 
     let first_version = deployment.read_consortium();

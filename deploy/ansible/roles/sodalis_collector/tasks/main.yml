@@ -1,0 +1,7 @@
+---
+- name: Install a separate collector
+  ansible.builtin.include_role:
+    name: sodalis_common
+  vars:
+    sodalis_common_role: collector
+    sodalis_common_health_url: "{{ sodalis_health_url | default('http://127.0.0.1:7482/healthz') }}"
