@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use sodalis_aggregator::{ChangeNodes, FoundGroup, ListDegradedPaths, ProposeCheckpoint};
 use sodalis_collector::intake::PushCounts;
@@ -32,7 +33,7 @@ use super::{
 
 const SCENARIO_COUNT: u64 = 8;
 /// Enough epochs for a group to purge its log, so that an empty node gets a snapshot.
-const SNAPSHOT_DURATION: Duration = Duration::from_secs(600);
+const SNAPSHOT_DURATION: Duration = Duration::from_secs(400);
 
 struct Recorder {
     decoders: BTreeMap<String, TreeDecoder>,
@@ -90,7 +91,7 @@ pub fn record_messages(decoders: &BTreeMap<String, TreeDecoder>) -> Vec<Recorded
             4 => scenarios::run_gateway_faults(world).await,
             5 => scenarios::run_partitions(world).await,
             6 => scenarios::run_outage(world, Duration::from_secs(60)).await,
-            _ => scenarios::run_chaos(world).await,
+            _ => run_recovery(world).await,
         }
     });
     assert!(reports.iter().all(|report| !report.violations.contains(&"panic".to_owned())));
@@ -121,6 +122,13 @@ async fn run_operator_commands(world: World) {
     cluster.call_as_operator(group, ListProposals::default()).await.unwrap();
     let approvals = Approvals::from_history(&TestConsortium::new(5).consortium);
     cluster.call_as_operator(group, ListApprovingMembers(approvals)).await.unwrap();
+}
+
+async fn run_recovery(world: World) {
+    let cluster = start_cluster(&world).await;
+    sleep(Duration::from_secs(40)).await;
+    let nodes = cluster.nodes.iter_values().flatten();
+    join_all(nodes.map(|node| Fault::EmptyDisk.inject_into(node, Duration::from_secs(30)))).await;
     cluster.recover_ledger(&GroupSet::FOUR, ProposeCheckpoint::default()).await;
     sleep(Duration::from_secs(30)).await;
 }

@@ -9,6 +9,7 @@ pub mod pool;
 pub mod prefixes;
 pub mod progress;
 pub mod proposal;
+pub mod recommendations;
 pub mod releases;
 pub mod sample;
 pub mod service_files;
