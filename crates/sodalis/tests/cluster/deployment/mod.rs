@@ -359,8 +359,11 @@ fn follow_guide(waits_for_versions: bool) {
         deployment.wait_for_all_members(deployment.read_consortium().get_genesis().next_epoch);
     let status = deployment.guide.run_block("m2", SHOW_STATUS, &[]);
     assert!(status.contains("group c: leader c"), "{status}");
-    let diagnosis = deployment.guide.run_block("m2", DIAGNOSE, &[]);
-    assert_output(&diagnosis, deployment.guide.get_expected_output(DIAGNOSE));
+    wait_until("the diagnosis is that of the guide", || {
+        let diagnosis = deployment.guide.run_block("m2", DIAGNOSE, &[]);
+        eprint!("{diagnosis}");
+        matches_output(&diagnosis, deployment.guide.get_expected_output(DIAGNOSE)).then_some(())
+    });
     deployment.wait_for_releases();
     assert_eq!(deployment.guide.receive_notification(), "WATCHDOG_USEC=60000000\nWATCHDOG=1\n");
 
