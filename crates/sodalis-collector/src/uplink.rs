@@ -17,7 +17,8 @@ use sodalis_net::timeouts::{
     COUNT_PRIORITY_DURATION,
 };
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::release::Release;
+use sodalis_protocol::rpc::{Rpc, encode_message};
 use sodalis_protocol::{Epoch, LossCause, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -245,7 +246,7 @@ impl Uplink {
             clock: TimeEstimator::new(TimeRole::Collector, host.get_unix_millis()),
             gateway_accuracy: ClockAccuracy::Unsynchronized,
             traffic: TrafficTotals::default(),
-            health: CollectorHealth::default(),
+            health: CollectorHealth { release: Some(Release::get_own()), ..Default::default() },
             failure: Some("the gateway has not answered yet".into()),
             heartbeat_time: Instant::now(),
             last_outage_epoch: None,
@@ -435,7 +436,7 @@ impl Uplink {
                     let traffic = std::mem::take(&mut self.state.lock().traffic);
                     let push =
                         PushCounts { gateway_incarnation, batches, progress, traffic, health };
-                    sender.start_message(&encode_value(&push));
+                    sender.start_message(&encode_message(&push));
                 }
             }
             let epoch = self.state.lock().find_past_epoch(0).unwrap_or_default();

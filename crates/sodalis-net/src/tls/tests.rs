@@ -407,6 +407,11 @@ fn key_files_must_be_private_and_match() {
     assert_error_contains(Credentials::load_directory(directory.path()), "does not belong");
     write_file("tls.key", &issued.key_pem, 0o600);
     Credentials::load_directory(directory.path()).unwrap();
+    for (mode, is_accepted) in [(0o440, true), (0o444, false), (0o460, false)] {
+        fs::set_permissions(directory.path().join("tls.key"), Permissions::from_mode(mode))
+            .unwrap();
+        assert_eq!(Credentials::load_directory(directory.path()).is_ok(), is_accepted, "{mode:o}");
+    }
 }
 
 #[tokio::test]
@@ -442,11 +447,11 @@ async fn peer_with_the_previous_wire_protocol_is_refused_with_the_cause() {
     let accept =
         async { TlsAcceptor::from(Arc::new(old_server)).accept(listener.accept().await?.0).await };
     let (result, _) = tokio::join!(endpoint.connect_on_route(&route, Lane::Control), accept);
-    assert_error_contains(result, "run the same Sodalis release");
+    assert_error_contains(result, "shares no protocol version");
 
     let socket = TcpStream::connect(address).await.unwrap();
     let connect = TlsConnector::from(Arc::new(old_client)).connect(address.ip().into(), socket);
     let (result, _) =
         tokio::join!(endpoint.accept_client(listener.accept().await.unwrap().0), connect);
-    assert_error_contains(result, "run the same Sodalis release");
+    assert_error_contains(result, "shares no protocol version");
 }
