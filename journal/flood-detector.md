@@ -66,7 +66,8 @@ The author of the rules wrote these models. A second suite, `tests/surges`, was 
 `probing 80000 30 300 100` gives errors of 21,200 to 23,100 packets a second for its four signals, against 22,600 by guessing.
 
 `vote_lifetime 1 0 50 40 scan_window_seconds=60 scan_min_probes=2` models reflectors. Holding their votes raises the share that one absence of
-10 s exposes from 0% to 6.9%, that of 10 minutes from 7.4% to 8.7%, and that of 40 short absences from 13.4% to 21.5%.
+10 s exposes from 0% to 6.9%, that of 10 minutes from 7.4% to 8.7%, and that of 40 short absences from 13.4% to 21.5%. Holding every vote for 90 s, which
+bounds the longer hold of new votes, gives 12.2%, 9.7% and 24.4%.
 
 ## Speed
 
@@ -77,3 +78,24 @@ The author of the rules wrote these models. A second suite, `tests/surges`, was 
 
 These three changes were measured only together, with the example `close_time`. The last one explains the close: sampling noise made half of all
 regions surge.
+
+## Probers against 0.3.0
+
+The goal was that no simulated prober learns more than from release 0.3.0. These probers ran `sodalis evaluate` of both releases on the same records, at 1 in
+1,000. Half of 200 named hosts had the stated sampled records, and the figures are the right guesses in percent.
+
+| The prober forges | Records of the named host | 0.3.0 | 0.4.0 |
+| --- | --- | --- | --- |
+| 2 SYNs to used space, and 14 more 150 s later | 1, 4, 16, 64 of a TCP server in 150 s | 53, 60, 84, 100 | 55, 62, 81, 99 |
+| SYN-ACKs within a flood | The same | 50, 50, 50, 50 | 54, 62, 80, 99 |
+| 2 or 10 NTP answers within a flood, whichever is better | 4, 16, 64, 256 small answers in 600 s | 50, 50, 50, 50 | 55, 73, 100, 100 |
+
+We had taken the second row for a new leak. The first row shows that 0.3.0 had it too, undocumented, at a lower price and without an alert: a host with an
+established record is a client, whose SYNs do not count. So the best prober learns no more about TCP servers than before.
+
+**The third row is new, and remains.** So does one sampled outbound request, which 0.3.0 ignored. Reflectors get a vote on 2 samples, and a member's own time and
+name servers leave as many. The rule must tell them apart by their history, and whoever forges a host's answers sees that decision. We found no way out:
+
+- Ignoring the history when few senders of a surge have one does not help. The prober makes a flood of six senders, of which the named host is one.
+- Sparing a secret sixteenth of all senders lowers 100% to 97%. It costs 18% of the releases at three members, and makes every flood look like a crowd.
+- 10 samples for a reflector, as in 0.3.0, release 0.5% of the reflectors of the recorded attack.
