@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
 use sodalis_host::{get_compute_thread_count, wait_for_termination};
-use sodalis_ledger::{FOUNDING_MARKER_FILE, Participant, read_founding_deadline};
+use sodalis_ledger::{FOUNDING_MARKER_FILE, Participant};
 use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
@@ -59,11 +59,11 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
     tracing::info!("node {} of group {} listens on {}", config.name, config.group, config.listen);
 
     let (founder, marker_path) = (node.clone(), config.key_directory.join(FOUNDING_MARKER_FILE));
-    if read_founding_deadline(&config.key_directory).is_some() {
+    if marker_path.exists() {
         tokio::spawn(async move {
             founder.found_group().await;
             if let Err(error) = std::fs::remove_file(&marker_path) {
-                tracing::debug!("cannot remove {}: {error}", marker_path.display());
+                tracing::warn!("cannot remove {}: {error}", marker_path.display());
             }
         });
     }

@@ -8,11 +8,10 @@ use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
-use sodalis_host::{Host, IfExists, parse_file, read_toml_file, write_private_file};
+use sodalis_host::{Host, IfExists, parse_file, read_toml_file, watch_files, write_private_file};
 use sodalis_net::tls::{Credentials, TlsTransport};
 use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Party};
@@ -20,7 +19,6 @@ use tokio::sync::watch;
 
 const FILE_NAME: &str = "approved-operators.toml";
 const FILE_FORMAT: u32 = 1;
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,32 +111,15 @@ impl ApprovalFollower {
         host: Arc<dyn Host>,
         on_change: impl Fn(Approvals),
     ) -> Infallible {
-        let (mut loaded_times, mut last_error) = (None, String::new());
-        loop {
-            let (installed_path, directory) =
-                (self.installed_path.clone(), self.key_directory.clone());
-            let read_changed_files = move || {
-                let [approval_path, certificate_path] =
-                    [FILE_NAME, Credentials::CERTIFICATE_FILE].map(|name| directory.join(name));
-                let paths = [&installed_path, &approval_path, &certificate_path];
-                let times =
-                    Some(paths.map(|path| path.metadata().and_then(|it| it.modified()).ok()));
-                (times != loaded_times)
-                    .then(|| (times, ApprovedKeys::read_files(&installed_path, &directory)))
-            };
-            match host.run_blocking(read_changed_files).await {
-                Some((times, Ok(approved))) => {
-                    (loaded_times, last_error) = (times, String::new());
-                    self.approved.send_replace(Arc::new(approved));
-                    on_change(self.get_approvals());
-                }
-                Some((_, Err(error))) if format!("{error:#}") != last_error => {
-                    last_error = format!("{error:#}");
-                    tracing::warn!("keeping the loaded approvals: {last_error}");
-                }
-                _ => {}
-            }
-            tokio::time::sleep(RELOAD_INTERVAL).await;
-        }
+        let paths =
+            [FILE_NAME, Credentials::CERTIFICATE_FILE].map(|it| self.key_directory.join(it));
+        let reload = async || {
+            let (path, directory) = (self.installed_path.clone(), self.key_directory.clone());
+            let read_files = move || ApprovedKeys::read_files(&path, &directory);
+            self.approved.send_replace(Arc::new(host.run_blocking(read_files).await?));
+            on_change(self.get_approvals());
+            Ok(())
+        };
+        watch_files(&*host, &[&self.installed_path, &paths[0], &paths[1]], reload).await
     }
 }

@@ -29,7 +29,6 @@ mod sink;
 mod socket;
 mod template_file;
 mod uplink;
-mod versions;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -52,7 +51,6 @@ pub use process::run_collector;
 pub use sink::{Assignment, CountSink};
 pub use sodalis_net::time::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 pub use uplink::{CollectorReplaced, Uplink};
-pub use versions::VersionFollower;
 
 use self::epoch_counter::EpochCounter;
 use self::exporter_file::ExporterFile;

@@ -2,20 +2,26 @@
 
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
-use sodalis_host::SystemHost;
+use sodalis_host::{SystemHost, parse_file};
+use sodalis_ledger::VersionStore;
 use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
 
-use super::{
-    ApprovalFollower, Collector, CollectorConfig, Uplink, VersionFollower, register_health_metrics,
-};
+use super::{ApprovalFollower, Collector, CollectorConfig, Uplink, register_health_metrics};
 
 /// Runs a collector. Returns only on an error.
 pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let host = SystemHost::open_directory(&config.data_directory)?;
-    let versions = VersionFollower::open_on_host(host.clone(), config.consortium.clone())?;
+    let installed = parse_file(&config.consortium, str::parse)?;
+    let versions = VersionStore::open_on_host(host.clone(), installed).with_context(|| {
+        format!(
+            "cannot use {} with {}",
+            config.consortium.display(),
+            config.data_directory.display()
+        )
+    })?;
     let consortium = versions.watch_consortium();
     let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)
         .with_context(|| {
@@ -64,7 +70,8 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     tokio::select! {
         replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
-        never = versions.follow_files() => match never {},
+        never = versions.follow_installed_file(&config.consortium) => match never {},
+        never = versions.store_changes() => match never {},
         never = approvals.follow_files(host, drop) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
     }

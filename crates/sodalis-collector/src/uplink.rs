@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_host::Host;
+use sodalis_ledger::{VersionStore, extend_history};
 use sodalis_net::time::{TimeEstimator, TimeReport, TimeRole};
 use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT, COUNT_FRAME_INTERVAL,
@@ -31,7 +32,7 @@ use crate::intake::{
 };
 use crate::progress::{ListenerWatermarks, Progress};
 use crate::saved_file::SavedFile;
-use crate::{ClockAccuracy, LinkSettings, LocalTime, VersionFollower};
+use crate::{ClockAccuracy, LinkSettings, LocalTime};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 /// Counts are subsampled so that they arrive within this time after their close.
@@ -287,22 +288,24 @@ impl Uplink {
         }
     }
 
-    /// Passes the configuration versions that `gateway` has accepted to `follower`.
+    /// Passes the configuration versions that `gateway` has accepted to `store`.
     pub async fn fetch_versions(
         &self,
         client: &Client,
         gateway: &Peer,
-        follower: &VersionFollower,
+        store: &VersionStore,
     ) -> Infallible {
+        let history = store.get_history();
+        let get_version = || history.borrow().get_latest().version;
         loop {
-            self.wait_for_gateway(|it| it.configuration_version > follower.get_version()).await;
-            let request = GetVersions { known_version: follower.get_version() };
-            if let Err(error) =
-                follower.append_versions(&fetch_response(client, gateway, &request).await)
+            self.wait_for_gateway(|it| it.configuration_version > get_version()).await;
+            let request = GetVersions { known_version: get_version() };
+            let versions = fetch_response(client, gateway, &request).await;
+            if let Err(error) = extend_history(&history, |known| known.create_extension(&versions))
             {
-                tracing::warn!("refusing the gateway's configuration: {error:#}");
+                tracing::warn!("refusing the gateway's configuration: {error}");
             }
-            if follower.get_version() == request.known_version {
+            if get_version() == request.known_version {
                 sleep(COUNT_DELIVERY_TIMEOUT).await;
             }
         }

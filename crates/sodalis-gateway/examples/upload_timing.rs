@@ -134,6 +134,7 @@ impl Transport for Recorder {
             encode_value(&GroupStatus {
                 unix_millis: now.as_millis() as u64,
                 error_millis: [0; 2],
+                is_time_confirmed: true,
                 roster: create_roster(1, &[]),
                 leader: None,
                 head: Default::default(),

@@ -9,6 +9,7 @@ mod config_file;
 mod cpu_share;
 mod disk;
 mod duration;
+mod file_watch;
 mod json_file;
 mod list_file;
 mod private_file;
@@ -31,6 +32,7 @@ pub use disk::{
     lock_directory, write_durably,
 };
 pub use duration::parse_duration;
+pub use file_watch::watch_files;
 pub use json_file::{decode_json_file, read_json_file, write_json_file};
 pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use private_file::{IfExists, write_private_file};

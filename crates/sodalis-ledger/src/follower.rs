@@ -159,7 +159,8 @@ impl Follower {
                 && let Some(peer) = self.select_peer(group, peer_index)
             {
                 let result = self.poll_peer(group, &peer, peer_index).await;
-                self.ledger.set_group_level(group, result.is_ok());
+                let has_answered = matches!(result, Ok(_) | Err(PollError::Lagging(_)));
+                self.ledger.set_group_level(group, has_answered.then_some(result.is_ok()));
                 match result {
                     Ok(true) => {
                         empty_poll_count = 0;

@@ -6,15 +6,9 @@ use anyhow::{Context, ensure};
 use sodalis_host::parse_private_file;
 use sodalis_protocol::{Keyring, SigningKey};
 
-/// A file in a key directory with a Unix time in milliseconds. A node that starts before that time
-/// founds its group, as `sodalis group init` does, and tries to delete the file.
+/// `sodalis cluster init` puts this file into the key directory of each node of a new test cluster. The node
+/// founds its group, as `sodalis group init` does, and deletes the file.
 pub const FOUNDING_MARKER_FILE: &str = "new-consortium";
-
-/// Returns the time in [`FOUNDING_MARKER_FILE`], unless it has passed.
-pub fn read_founding_deadline(key_directory: &Path) -> Option<u64> {
-    let text = std::fs::read_to_string(key_directory.join(FOUNDING_MARKER_FILE)).ok()?;
-    text.parse().ok().filter(|&deadline_millis| sodalis_host::get_unix_millis() < deadline_millis)
-}
 
 /// Reads every `signing*.key` in `key_directory`. Fails if other users have access to one.
 pub fn read_keyring(key_directory: &Path) -> anyhow::Result<Keyring> {

@@ -28,7 +28,7 @@ pub use body_fetcher::verify_body;
 pub use compression::{compress_body, decompress_body};
 pub use download::{DownloadError, Omissions};
 pub use error::LedgerError;
-pub use keyring::{FOUNDING_MARKER_FILE, read_founding_deadline, read_keyring};
+pub use keyring::{FOUNDING_MARKER_FILE, read_keyring};
 pub use ledger::Ledger;
 pub use node_directory::register_group_nodes;
 pub use participant::Participant;

@@ -4,11 +4,11 @@ use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
-use sodalis_host::{Host, SystemHost, parse_file};
+use sodalis_host::{Host, SystemHost, parse_file, watch_files};
 use sodalis_net::tls::{Credentials, TlsTransport, TrustError, TrustStore};
 use sodalis_net::{Client, Router};
 use sodalis_protocol::{Consortium, Keyring, Party};
@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use crate::versions::VersionStore;
 use crate::{SharedHistory, read_keyring};
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the other groups have to serve the version with a node's own authority.
 const AUTHORITY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -96,7 +96,7 @@ impl Participant {
         while self.transport.identify_own_certificate().is_err()
             && tokio::time::Instant::now() < deadline
         {
-            tokio::time::sleep(RELOAD_INTERVAL).await;
+            tokio::time::sleep(CHECK_INTERVAL).await;
         }
         let path = self.key_directory.join(Credentials::CERTIFICATE_FILE);
         let owner = self.transport.identify_own_certificate().with_context(|| {
@@ -141,35 +141,19 @@ impl Participant {
 
     /// Takes up new signing keys and certificates, and new configuration versions from the file and the groups.
     pub async fn follow_changes(&self) -> Infallible {
-        let client = self.create_client();
+        let (client, host) = (self.create_client(), &*self.host);
+        let certificate_path = self.key_directory.join(Credentials::CERTIFICATE_FILE);
+        let [key_paths, certificate_paths] = [[&*self.key_directory], [&*certificate_path]];
         tokio::select! {
             never = self.versions.follow_groups(&client) => never,
-            never = self.reload_files() => never,
-            never = self.reload_certificate() => never,
+            never = self.versions.follow_installed_file(&self.consortium_path) => never,
+            never = watch_files(host, &key_paths, || self.reload_keyring()) => never,
+            never = watch_files(host, &certificate_paths, || self.renew_certificate()) => never,
         }
     }
 
-    /// A group of three voters could not restart one for a renewal while another is down.
-    async fn reload_certificate(&self) -> Infallible {
-        let path = self.key_directory.join(Credentials::CERTIFICATE_FILE);
-        let (mut loaded_time, mut last_error) = (None, String::new());
-        loop {
-            let time = path.metadata().and_then(|metadata| metadata.modified()).ok();
-            if time != loaded_time {
-                match self.renew_certificate().await.map_err(|error| format!("{error:#}")) {
-                    Ok(()) => (loaded_time, last_error) = (time, String::new()),
-                    Err(error) if error == last_error => {}
-                    Err(error) => {
-                        tracing::warn!("not using the new {} yet: {error}", path.display());
-                        last_error = error;
-                    }
-                }
-            }
-            tokio::time::sleep(RELOAD_INTERVAL).await;
-        }
-    }
-
-    /// Fails unless the version in effect has one of its authorities. Members may lack a pending one.
+    /// A group of three voters could not restart one for a renewal while another is down. Fails unless the
+    /// version in effect has one of the certificate's authorities, because members may lack a pending one.
     async fn renew_certificate(&self) -> anyhow::Result<()> {
         let key_directory = self.key_directory.clone();
         let credentials =
@@ -180,40 +164,23 @@ impl Participant {
         let party = &self.transport.get_identity().party;
         let trust =
             TrustStore::new(version.get_authorities(party).iter().map(|pem| (party.clone(), pem)))?;
-        let is_new = (self.transport.renew_credentials(&credentials, &trust))
-            .with_context(|| format!("version {} is in effect", version.version))?;
+        let is_new =
+            (self.transport.renew_credentials(&credentials, &trust)).with_context(|| {
+                format!(
+                    "cannot use the new certificate yet: version {} is in effect",
+                    version.version
+                )
+            })?;
         if is_new {
             tracing::info!("using the renewed certificate");
         }
         Ok(())
     }
 
-    async fn reload_files(&self) -> Infallible {
-        let mut loaded_times = None;
-        loop {
-            let paths = [&self.key_directory, &self.consortium_path];
-            let times: [Option<SystemTime>; 2] =
-                paths.map(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
-            if loaded_times != Some(times) {
-                match self.read_files().await {
-                    Ok((keyring, installed)) => {
-                        loaded_times = Some(times);
-                        self.keyring.send_replace(keyring);
-                        self.versions.merge_installed_file(&installed);
-                    }
-                    Err(error) => {
-                        tracing::warn!("keeping the loaded keys and configuration: {error:#}");
-                        tokio::time::sleep(5 * RELOAD_INTERVAL).await;
-                    }
-                }
-            }
-            tokio::time::sleep(RELOAD_INTERVAL).await;
-        }
-    }
-
-    async fn read_files(&self) -> anyhow::Result<(Keyring, Consortium)> {
-        let (key_directory, path) = (self.key_directory.clone(), self.consortium_path.clone());
-        let read = move || Ok((read_keyring(&key_directory)?, parse_file(&path, str::parse)?));
-        self.host.run_blocking(read).await
+    async fn reload_keyring(&self) -> anyhow::Result<()> {
+        let key_directory = self.key_directory.clone();
+        self.keyring
+            .send_replace(self.host.run_blocking(move || read_keyring(&key_directory)).await?);
+        Ok(())
     }
 }

@@ -16,7 +16,7 @@ use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, Name, Party, PerGroup};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,14 +40,16 @@ const MAX_UPLOAD_BYTES: usize = 1 << 20;
 /// What the tasks of one process share while groups lack results.
 #[derive(Default)]
 pub(crate) struct RestoreState {
-    /// Whether each group claims to have reached our head, and no poll of it has failed since.
-    level_groups: watch::Sender<PerGroup<bool>>,
+    /// Whether each group claims to have reached our head, or `None` if its last poll has failed.
+    level_groups: watch::Sender<PerGroup<Option<bool>>>,
     /// See [`Ledger::list_gateway_epochs`].
     pub gateway_epochs: Mutex<BTreeMap<Name, Epoch>>,
 }
 
-fn is_unconfirmed(level_groups: &PerGroup<bool>) -> bool {
-    !level_groups.iter_values().any(|&is_level| is_level)
+/// One group's claim that it is level may be false, so it does not outweigh two that lag.
+fn is_unconfirmed(level_groups: &PerGroup<Option<bool>>) -> bool {
+    let count_groups = |claim| level_groups.iter_values().filter(|it| **it == Some(claim)).count();
+    count_groups(true) == 0 || count_groups(false) >= 2
 }
 
 /// Stores final entries. Each has one attachment, which is its body or empty. Returns the server's
@@ -84,7 +86,7 @@ impl Rpc for GetOmissions {
 }
 
 impl Ledger {
-    pub(crate) fn set_group_level(&self, group: GroupId, is_level: bool) {
+    pub(crate) fn set_group_level(&self, group: GroupId, is_level: Option<bool>) {
         (self.restore.level_groups)
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
     }
@@ -195,17 +197,28 @@ impl Follower {
         }
     }
 
-    /// Uploads to the node with the longest ledger, if two groups answer and no node has reached
-    /// `end_epoch`. The other nodes fetch the results from that one.
-    async fn restore_until(&self, end_epoch: Epoch) -> Option<()> {
+    /// Uploads if two groups answer that none of their nodes has reached `end_epoch`. One of them may
+    /// discard the upload, so it goes to the longest ledger of both. The other nodes fetch from those.
+    async fn restore_until(&self, end_epoch: Epoch) {
         let survey = self.survey_peers(ResultPart::Entry, end_epoch).await;
-        let (mut next_epoch, peer) = survey.list_ledger_ends().max_by_key(|(epoch, _)| *epoch)?;
-        if next_epoch >= end_epoch {
-            let Party::Group(group) = peer.party else { return None };
-            self.ledger.set_group_level(group, true);
-            return None;
-        }
-        survey.list_ledger_ends().find(|(_, other)| other.party != peer.party)?;
+        let mut targets = Vec::from_iter(GroupSet::FOUR.into_iter().filter_map(|group| {
+            let ends = survey.list_ledger_ends().filter(|it| it.1.party == Party::Group(group));
+            let (next_epoch, peer) = ends.max_by_key(|(epoch, _)| *epoch)?;
+            self.ledger.set_group_level(group, Some(next_epoch >= end_epoch));
+            (next_epoch < end_epoch).then_some((next_epoch..end_epoch, peer))
+        }));
+        targets.sort_by_key(|(epochs, _)| epochs.start);
+        let uploads = targets.last_chunk::<2>().into_iter().flatten().cloned();
+        join_all(uploads.map(|(epochs, peer)| self.upload_results(&survey, peer, epochs))).await;
+    }
+
+    async fn upload_results(
+        &self,
+        survey: &Survey,
+        peer: &Peer,
+        epochs: Range<Epoch>,
+    ) -> Option<()> {
+        let Range { start: mut next_epoch, end: end_epoch } = epochs;
         while next_epoch < end_epoch {
             let (entries, bodies) = self.ledger.read_upload(next_epoch..end_epoch).await?;
             let gap = next_epoch..entries.first()?.epoch;

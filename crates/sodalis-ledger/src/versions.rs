@@ -9,12 +9,13 @@ mod service;
 mod tests;
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use sodalis_host::{Host, ignore_not_found, write_durably};
+use sodalis_host::{Host, ignore_not_found, parse_file, watch_files, write_durably};
 use sodalis_net::{Client, Router};
 use sodalis_protocol::Consortium;
 use sodalis_protocol::config::ConfigurationError;
@@ -107,6 +108,17 @@ impl VersionStore {
         }
     }
 
+    /// Calls [`Self::merge_installed_file`] after each change of the file at `path`.
+    pub async fn follow_installed_file(&self, path: &Path) -> Infallible {
+        let reload = async || {
+            let path = path.to_owned();
+            let installed = self.host.run_blocking(move || parse_file(&path, str::parse)).await?;
+            self.merge_installed_file(&installed);
+            Ok(())
+        };
+        watch_files(&*self.host, &[path], reload).await
+    }
+
     /// Takes new versions from the groups, and stores the history after each change.
     pub async fn follow_groups(&self, client: &Client) -> Infallible {
         tokio::select! {
@@ -117,7 +129,7 @@ impl VersionStore {
     }
 
     /// A process whose disk is full must still follow the consortium, so nothing waits for the write.
-    async fn store_changes(&self) -> Infallible {
+    pub async fn store_changes(&self) -> Infallible {
         let (mut changes, mut stored_version) = (self.watch_consortium(), self.stored_version);
         let mut has_failed = false;
         loop {

@@ -24,6 +24,8 @@ pub struct GroupStatus {
     pub unix_millis: u64,
     /// How much earlier and how much later than `unix_millis` that time can be.
     pub error_millis: [u64; 2],
+    /// Whether `unix_millis` agrees with the node's confirmed estimate of consortium time.
+    pub is_time_confirmed: bool,
     pub roster: Roster,
     pub leader: Option<Name>,
     pub head: ChainHead,

@@ -21,6 +21,16 @@ impl Consortium {
         trusted.skip(1).any(|it| it.replaced_group == Some(group))
     }
 
+    /// Returns whether a version has retired, or will retire, an operator that may be trusted in `epoch`.
+    pub(crate) fn trusts_retired_operator(&self, epoch: Epoch) -> bool {
+        let oldest_millis = self.get_start_millis(epoch).saturating_sub(GRACE_MILLIS);
+        let list_trusted = || self.list_versions_from(self.get_epoch_at(oldest_millis));
+        list_trusted().zip(list_trusted().skip(1)).any(|(parent, version)| {
+            version.replaced_group.is_some()
+                || version.get_groups().len() < parent.get_groups().len()
+        })
+    }
+
     /// Returns whether the operator that `group` has in `configuration` is replaced and no longer needed.
     ///
     /// Among four groups, the others can finish its last epoch, so it is revoked before the first upload to

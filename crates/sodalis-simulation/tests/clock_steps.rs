@@ -87,6 +87,38 @@ fn epochs_of_a_false_time_are_published_with_their_own_records() {
 }
 
 #[test]
+fn two_groups_that_restart_with_clocks_ahead_fail_no_future_epoch_while_the_third_runs() {
+    [25_000, OFFSET_MILLIS, 290_000].into_par_iter().for_each(|offset_millis| {
+        check_cluster(5, async |cluster| {
+            set_clock_offset(cluster, &[], offset_millis);
+            restart_two_groups(cluster);
+            sleep(Duration::from_secs(150)).await;
+            let last_epoch = cluster.list_results(&cluster.gateways[0]).pop().unwrap().epoch;
+            assert!(last_epoch < cluster.get_current_epoch(), "offset_millis={offset_millis}");
+            set_clock_offset(cluster, &[], 0);
+            let epoch = cluster.get_current_epoch();
+            epoch + 3..epoch + 5
+        });
+    });
+}
+
+/// The nodes of that group keep their estimate, so they do not vouch for their clocks.
+#[test]
+fn running_group_whose_clocks_step_back_delays_no_restart_of_the_other_two() {
+    check_cluster(5, async |cluster| {
+        let others = || cluster.nodes.a.iter().chain(&cluster.nodes.b);
+        others().for_each(|node| node.kill_process());
+        for node in &cluster.nodes.c {
+            node.conditions.send_modify(|it| it.clock_offset_millis = -50_000);
+        }
+        sleep(Duration::from_secs(90)).await;
+        others().for_each(Machine::start_process);
+        let epoch = cluster.get_current_epoch();
+        epoch + 2..epoch + 4
+    });
+}
+
+#[test]
 fn running_gateways_that_share_the_false_time_spend_no_future_epoch() {
     check_cluster(5, async |cluster| run_with_false_time(cluster, &cluster.gateways, || {}).await);
 }

@@ -141,7 +141,10 @@ async fn poll_group(context: &NodeContext, group: GroupId) {
     };
     let poll_voter = async |peer| {
         let status = context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await;
-        status.map(|status| add_report(status.get_millis_range()))
+        status.map(|status| {
+            context.time.lock().set_confirmed(group, status.is_time_confirmed);
+            add_report(status.get_millis_range());
+        })
     };
     if group == context.group {
         let _ = measure_group_time(context).await.map(add_report);

@@ -34,6 +34,7 @@ pub async fn get_group_status(
     Ok(GroupStatus {
         unix_millis: min_millis,
         error_millis: [0, max_millis - min_millis],
+        is_time_confirmed: context.time.lock().is_confirming(min_millis),
         roster: Roster::clone(state.get_roster(context.group)),
         leader: context.replica.get_status().leader,
         head: std::cmp::max_by_key(state.get_head(), context.ledger.get_head(), |it| it.next_epoch),

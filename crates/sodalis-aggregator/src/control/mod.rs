@@ -46,7 +46,8 @@ pub fn start_control_plane(
     tasks: &mut JoinSet<()>,
 ) {
     let store = watch::Sender::new(StatementStore::default());
-    approvals::add_routes(router);
+    let approvals = Arc::default();
+    approvals::add_routes(&approvals, router);
     router.add_route(context, probes::answer_probe);
     router.add_route_with_attachments(context, speed::answer_echo);
     router.add_route_with_attachments(context, speed::answer_transfer);
@@ -58,7 +59,7 @@ pub fn start_control_plane(
     router.add_route(context, administration::list_degraded_paths);
     router.add_route(context, administration::change_nodes);
     router.add_route(context, founding::receive_founding);
-    recovery::add_routes(context, router);
+    recovery::add_routes(context, approvals, router);
     router.add_route(context, administration::set_maintenance);
     router.add_route(context, proposals::submit_proposal);
     router.add_route(context, proposals::list_proposals);

@@ -14,6 +14,7 @@ use sodalis_protocol::recovery::{Checkpoint, RecoveryRecord, RecoveryReport};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, PublicKey, Signature};
 
+use super::approvals::ApprovalReports;
 use crate::context::NodeContext;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -61,10 +62,12 @@ declare_procedure!("recovery.accept.v1", OwnParty, AcceptCheckpoint => ());
 declare_procedure!("recovery.apply.v1", OwnParty, ApplyCheckpoint => ());
 declare_procedure!("recovery.query.v1", Groups, QueryRecovery => NodeReport);
 
-pub fn add_routes(context: &Arc<NodeContext>, router: &mut Router) {
+pub fn add_routes(context: &Arc<NodeContext>, approvals: ApprovalReports, router: &mut Router) {
     router.add_route(context, |context, _, BeginRecovery| begin_recovery(context));
     router.add_route(context, |context, _, request| propose_checkpoint(context, request));
-    router.add_route(context, |context, _, request| accept_checkpoint(context, request));
+    router.add_route(&(context.clone(), approvals), |state, _, request| {
+        accept_checkpoint(state, request)
+    });
     router.add_route(context, |context, _, request| apply_checkpoint(context, request));
     router.add_route(context, async |context: Arc<NodeContext>, caller: Caller, QueryRecovery| {
         let mut gateway_epochs = context.ledger.list_gateway_epochs();
@@ -109,13 +112,14 @@ async fn propose_checkpoint(
 }
 
 async fn accept_checkpoint(
-    context: Arc<NodeContext>,
+    (context, approvals): (Arc<NodeContext>, ApprovalReports),
     AcceptCheckpoint(checkpoint): AcceptCheckpoint,
 ) -> Result<(), CallError> {
-    (checkpoint.verify_contents(context.get_group_millis()?, &context.get_consortium()))
+    let (state, consortium) = (context.get_current_state()?, context.get_consortium());
+    (checkpoint.verify_contents(context.get_group_millis()?, &consortium))
+        .and_then(|()| state.check_checkpoint(&checkpoint))
+        .and_then(|()| checkpoint.check_approvals(&approvals.lock(), &consortium))
         .map_err(CallError::from_invalid_request)?;
-    let state = context.get_current_state()?;
-    state.check_checkpoint(&checkpoint).map_err(CallError::from_invalid_request)?;
     check_gateways(&context, &checkpoint).await?;
     let record = Record::Recovery(RecoveryRecord::Accept(checkpoint.clone()));
     match context.commit_record(record).await?.get_recovery().has_accepted(&checkpoint) {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sodalis_base::time::LedgerTime;
-use sodalis_base::{GroupId, Party};
+use sodalis_base::{GroupId, GroupSet, Party};
 use tokio::time::Instant;
 
 use super::bounds::{ClockBounds, ClockSample, LocalTime};
@@ -22,7 +22,7 @@ const CONFIRMING_GROUP_COUNT: usize = 3;
 /// How long they confirm a large forward step to a node, whose seals and votes are permanent.
 const STEP_CONFIRMATION_DURATION: Duration = Duration::from_secs(60);
 /// One of three groups that is at most this far behind confirms the time of a starting node. So it delays
-/// no restart, and two groups that restart with clocks ahead fail at most this much of the future.
+/// no restart. If all groups restart, two with clocks ahead fail at most this much of the future.
 const MAX_START_LAG_MILLIS: u64 = 300_000;
 /// A group whose last report is older counts as down. It exceeds the interval of the polls.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(12);
@@ -59,6 +59,8 @@ pub struct TimeEstimator {
     /// Whether the estimate is the wall clock's time, and the bounds confirm it.
     is_wall_clock: bool,
     samples: BTreeMap<Party, ClockSample>,
+    /// The groups whose last report agreed with their own confirmed estimate.
+    confirmed_groups: GroupSet,
     /// Since when three groups have confirmed a step that the estimate has not followed.
     confirmation_time: Option<Instant>,
     last_step: Option<[u64; 2]>,
@@ -82,6 +84,7 @@ impl TimeEstimator {
             phase: Phase::Unsynchronized,
             is_wall_clock: false,
             samples: BTreeMap::new(),
+            confirmed_groups: GroupSet::default(),
             confirmation_time: None,
             last_step: None,
         }
@@ -99,6 +102,18 @@ impl TimeEstimator {
         } else if !self.is_synchronized() {
             self.move_estimate(wall_millis);
         }
+    }
+
+    /// Records whether `group` claims [`Self::is_confirming`] for its report.
+    pub fn set_confirmed(&mut self, group: GroupId, is_confirmed: bool) {
+        let groups = self.confirmed_groups;
+        self.confirmed_groups =
+            if is_confirmed { groups.with(group) } else { groups.without(group) };
+    }
+
+    /// Returns whether the estimate is confirmed, and agrees with `unix_millis`.
+    pub fn is_confirming(&self, unix_millis: u64) -> bool {
+        self.find_confirmed_millis().is_some_and(|millis| is_agreeing(millis, unix_millis))
     }
 
     pub fn get_unix_millis(&self) -> u64 {
@@ -197,7 +212,15 @@ impl TimeEstimator {
         let is_forward = millis > previous_millis;
         let times = self.list_sorted(ClockSample::get_midpoint_millis);
         let is_starting_node = self.role == TimeRole::Node && self.phase != Phase::Confirmed;
-        let max_lag_millis = if is_starting_node && !ledger.has_spare {
+        // A group that has kept running knows the time that the groups had before their clocks stepped.
+        let running_times = self.confirmed_groups.into_iter().filter_map(|group| {
+            self.samples
+                .get(&Party::Group(group))
+                .filter(|it| is_recent(it))
+                .map(ClockSample::get_midpoint_millis)
+        });
+        let is_refuted = running_times.max().is_some_and(|time| !is_reached(time));
+        let max_lag_millis = if is_starting_node && !ledger.has_spare && !is_refuted {
             MAX_START_LAG_MILLIS
         } else {
             ledger.max_step_millis
@@ -217,8 +240,8 @@ impl TimeEstimator {
         if self.phase != Phase::Confirmed {
             // Two groups that start with clocks ahead look like two that return from an outage. They
             // are believed once the process has run for as long as that outage lasted.
-            let waited_millis =
-                ledger.next_close_millis.saturating_add(2 * self.get_uptime_millis());
+            let waited_millis = if is_refuted { 0 } else { 2 * self.get_uptime_millis() };
+            let waited_millis = ledger.next_close_millis.saturating_add(waited_millis);
             has_quorum || is_reached(previous_millis) || is_reached(waited_millis)
         } else if millis.abs_diff(previous_millis) <= MAX_CORRECTION_MILLIS {
             true

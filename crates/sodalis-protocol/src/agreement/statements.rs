@@ -73,6 +73,25 @@ pub struct Certificate {
     pub signatures: BTreeMap<GroupId, Signature>,
 }
 
+impl Certificate {
+    /// Checks that a quorum has signed `create_phase(self.value)` in `instance`.
+    pub(crate) fn verify_signatures<P: Phase>(
+        &self,
+        instance: Instance,
+        create_phase: fn(Value) -> P,
+        consortium: &Consortium,
+    ) -> Result<(), StatementError> {
+        let Self { view, value, ref signatures } = *self;
+        let quorum = value.get_quorum(consortium.get_configuration(instance.epoch).get_quorums());
+        Ok(verify_quorum(signatures, quorum, instance.epoch, consortium, |group| ViewStatement {
+            instance,
+            group,
+            view,
+            phase: create_phase(value),
+        })?)
+    }
+}
+
 /// A leader's value for a view after the first, with the statements that justify it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
@@ -192,14 +211,9 @@ impl Verifier<'_> {
         certificate: &Option<Certificate>,
         create_phase: fn(Value) -> P,
     ) -> Result<(), StatementError> {
-        let Some(Certificate { view, value, ref signatures }) = *certificate else { return Ok(()) };
         let Self { instance, consortium, .. } = *self;
-        let quorum = value.get_quorum(consortium.get_configuration(instance.epoch).get_quorums());
-        Ok(verify_quorum(signatures, quorum, instance.epoch, consortium, |group| ViewStatement {
-            instance,
-            group,
-            view,
-            phase: create_phase(value),
-        })?)
+        certificate
+            .iter()
+            .try_for_each(|it| it.verify_signatures(instance, create_phase, consortium))
     }
 }

@@ -158,11 +158,16 @@ impl Consortium {
     ///
     /// The new version cancels pending unrecorded ones that would start no earlier. It waits for a
     /// handover, because members approve a new operator by the version that introduces it.
+    ///
+    /// A new operator waits until no retired one is trusted. They may be the same party, which would
+    /// then count as two groups and could receive every component of a share.
     pub fn can_record(&self, proposal: &Proposal, epoch: Epoch) -> bool {
         let (proposed, first_epoch) = (&proposal.configuration, self.get_window_end(epoch));
         let mut later = self.list_effective_versions().filter(|it| it.first_epoch >= first_epoch);
         self.hashes.last() == Some(&proposed.previous_hash)
             && proposed.first_epoch <= first_epoch
+            && (proposed.list_new_operators(self.get_latest()).is_empty()
+                || !self.trusts_retired_operator(epoch))
             && later.all(|it| {
                 it.version > 1 && it.replaced_group.is_none() && !self.is_recorded(it.version)
             })
@@ -181,8 +186,7 @@ impl Consortium {
     fn push_version(&mut self, version: SignedConfiguration) -> Result<(), ConfigurationError> {
         let configuration = &version.configuration;
         let hash = if let Some(entry) = version.find_entry() {
-            self.verify_record(configuration, &entry)
-                .map_err(|it| configuration.create_error(it))?;
+            self.verify_record(&version, &entry).map_err(|it| configuration.create_error(it))?;
             configuration.compute_hash()
         } else if self.has_recorded_version() {
             return Err(configuration.create_error("no ledger entry records it".to_owned()));
@@ -203,7 +207,12 @@ impl Consortium {
         Ok(())
     }
 
-    fn verify_record(&self, configuration: &Configuration, entry: &Entry) -> Result<(), String> {
+    fn verify_record(&self, version: &SignedConfiguration, entry: &Entry) -> Result<(), String> {
+        let SignedConfiguration { signatures, configuration, record } = version;
+        // No signature covers these fields, so a peer could fill them.
+        if signatures.is_some() || record.as_ref().is_some_and(|it| it.entry.proposal.is_some()) {
+            return Err("signatures and record.entry.proposal must be absent".to_owned());
+        }
         if self.versions.is_empty() {
             return Err("the founders must sign the first version".to_owned());
         }

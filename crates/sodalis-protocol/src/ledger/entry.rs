@@ -186,7 +186,7 @@ impl Entry {
             return Err(EntryError::Configuration { epoch, received: manifest.configuration_hash });
         }
         if let Some(proof) = &self.checkpoint {
-            proof.verify_entry(self, consortium.get_configuration(epoch))?;
+            proof.verify_entry(self, consortium)?;
             return self.verify_proposal(consortium);
         }
         let quorums = consortium.get_configuration(epoch).get_quorums();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::proof::{CheckpointProof, MerkleTree};
-use crate::agreement::{Certificate, Instance, InstanceStatements, Subject, Value};
-use crate::config::Proposal;
+use crate::agreement::{Certificate, Commit, Instance, Subject, Value};
+use crate::config::{Approvals, Proposal};
 use crate::epoch::GroupState;
 use crate::ledger::{ChainHead, Entry, Manifest, Outcome, UnsignedEntry};
 use crate::restart::FENCE_MARGIN_MILLIS;
@@ -72,10 +72,15 @@ pub enum CheckpointError {
          ends earlier; complete that one first"
     )]
     Rival(Epoch),
+    #[error(
+        "{received} of the {expected} required members have approved the successor, and no successor \
+         of another group; see `sodalis consortium approve`"
+    )]
+    Approvals { received: usize, expected: usize },
 }
 
 impl CertifiedOutcome {
-    fn get_outcome(&self) -> Outcome {
+    pub(super) fn get_outcome(&self) -> Outcome {
         match (self.manifest.clone(), self.decision.value.get_body_hash()) {
             (Some(manifest), Some(body_hash)) => Outcome::Published { manifest, body_hash },
             (Some(manifest), None) => Outcome::Withheld { manifest },
@@ -83,11 +88,9 @@ impl CertifiedOutcome {
         }
     }
 
-    fn is_valid(&self, epoch: Epoch, consortium: &Consortium) -> bool {
+    pub(super) fn is_valid(&self, epoch: Epoch, consortium: &Consortium) -> bool {
         let (value, instance) =
             (self.decision.value, Instance { epoch, subject: Subject::Outcome });
-        let relayed =
-            InstanceStatements { decision: Some(self.decision.clone()), ..Default::default() };
         let is_signed = |it: &Proposal| {
             consortium.find_base(&it.configuration).is_some_and(|parent| it.verify(parent).is_ok())
         };
@@ -96,9 +99,7 @@ impl CertifiedOutcome {
                 == self.proposal.as_ref().map(|it| it.compute_fingerprint())
             && self.proposal.as_deref().is_none_or(is_signed)
             && value.get_manifest_hash() == self.manifest.as_ref().map(|it| it.compute_hash())
-            && self.decision.signatures.keys().next().is_some_and(|&signer| {
-                relayed.verify_signatures(&Default::default(), signer, instance, consortium).is_ok()
-            })
+            && self.decision.verify_signatures(instance, Commit, consortium).is_ok()
     }
 }
 
@@ -185,8 +186,38 @@ impl Checkpoint {
             );
         }
         proposal.verify_for_checkpoint(consortium.get_latest()).map_err(|it| it.to_string())?;
-        (consortium.can_record(proposal, last_epoch).then_some(()))
-            .ok_or_else(|| "it may not start yet; propose it without `--start-in`".into())
+        (consortium.can_record(proposal, last_epoch).then_some(())).ok_or_else(|| {
+            "it may not start yet; omit `--start-in`, or wait for the last change of operators"
+                .into()
+        })
+    }
+
+    /// Checks the members' pending `approvals`, if the checkpoint replaces one of three groups.
+    ///
+    /// The signers of two such checkpoints may share only a faulty operator. So each needs more than half
+    /// of the members besides a faulty one, and a member counts only while it has approved no rival.
+    pub fn check_approvals(
+        &self,
+        approvals: &BTreeMap<Name, Approvals>,
+        consortium: &Consortium,
+    ) -> Result<(), CheckpointError> {
+        let parent = consortium.get_latest();
+        let (Some(proposal), Some(group), None) =
+            (&self.proposal, self.get_replaced_group(), &parent.groups.d)
+        else {
+            return Ok(());
+        };
+        let required = Approvals::from_version(&proposal.configuration, Some(parent));
+        let rivals = parent.get_groups().without(group);
+        let reports = parent.members.keys().filter_map(|member| approvals.get(member));
+        let received = reports
+            .filter(|it| it.0.is_superset(&required.0))
+            .filter(|it| it.0.iter().all(|operator| !rivals.contains(&operator.group)))
+            .count();
+        let expected = parent.members.len().div_ceil(2) + 1;
+        (received >= expected)
+            .then_some(())
+            .ok_or(CheckpointError::Approvals { received, expected })
     }
 
     fn get_replaced_group(&self) -> Option<GroupId> {
@@ -242,9 +273,11 @@ impl Checkpoint {
                 .into_iter()
                 .flat_map(|(_, keys)| keys.iter_by_group());
             let signatures = keys.filter_map(|(group, key)| Some((group, *signatures.get(key)?)));
+            let result = self.outcomes.get(&entry.epoch).filter(|it| it.manifest.is_some());
             let proof = CheckpointProof {
                 replaced_group: self.get_replaced_group(),
                 path: tree.get_path(index),
+                decision: result.map(|it| it.decision.clone()),
             };
             Entry { checkpoint: Some(proof), ..entry.into_entry(signatures.collect(), Vec::new()) }
         })

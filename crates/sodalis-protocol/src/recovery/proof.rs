@@ -3,8 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Entry, EntryError};
-use crate::{Configuration, Digest, GroupId, Party, SignatureError};
+use super::CertifiedOutcome;
+use crate::agreement::Certificate;
+use crate::ledger::{Entry, EntryError, Outcome};
+use crate::{Consortium, Digest, GroupId, Party, SignatureError};
 
 const MAX_PATH_LENGTH: usize = 64;
 
@@ -16,6 +18,8 @@ pub struct CheckpointProof {
     pub replaced_group: Option<GroupId>,
     /// The siblings on the path from the entry's hash to the root.
     pub path: Vec<Digest>,
+    /// The `Commit` certificate of a result. Operators can keep a result, but cannot create one.
+    pub decision: Option<Certificate>,
 }
 
 impl CheckpointProof {
@@ -25,12 +29,14 @@ impl CheckpointProof {
         Digest::hash_value("sodalis checkpoint v1", &(consortium_id, self.replaced_group, root))
     }
 
-    /// Checks that three operators of `configuration` have signed `entry`, or both that remain of three.
+    /// Checks that three operators have signed `entry`, or both that remain of three. Two suffice only
+    /// for a failure, as among three groups: a result has its `decision`, and a version its successor.
     pub(crate) fn verify_entry(
         &self,
         entry: &Entry,
-        configuration: &Configuration,
+        consortium: &Consortium,
     ) -> Result<(), EntryError> {
+        let configuration = consortium.get_configuration(entry.epoch);
         let (epoch, status, groups) =
             (entry.epoch, entry.outcome.get_status(), configuration.get_groups());
         let signers = self.replaced_group.map_or(groups, |group| groups.without(group));
@@ -39,8 +45,19 @@ impl CheckpointProof {
         if received < expected {
             return Err(EntryError::SignatureCount { epoch, status, expected, received });
         }
-        if self.path.len() > MAX_PATH_LENGTH || !entry.votes.is_empty() {
+        if self.path.len() > MAX_PATH_LENGTH {
             return Err(EntryError::Hash { epoch });
+        }
+        let is_decided = match (self.decision.clone(), entry.outcome.get_manifest().cloned()) {
+            (Some(decision), manifest @ Some(_)) => {
+                let kept =
+                    CertifiedOutcome { decision, manifest, proposal: entry.proposal.clone() };
+                kept.get_outcome() == entry.outcome && kept.is_valid(epoch, consortium)
+            }
+            (decision, _) => decision.is_none() && entry.outcome == Outcome::Failed,
+        };
+        if !is_decided || !entry.votes.is_empty() {
+            return Err(EntryError::Votes { epoch, status });
         }
         let fingerprint = self.compute_fingerprint(entry.hash, configuration.consortium_id);
         for (&group, signature) in &entry.signatures {

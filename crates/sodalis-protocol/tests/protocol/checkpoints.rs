@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sodalis_protocol::GroupId::{A, B, C};
-use sodalis_protocol::config::Proposal;
+use sodalis_protocol::agreement::Value;
+use sodalis_protocol::config::{Approvals, Operator, Proposal};
 use sodalis_protocol::epoch::Record;
 use sodalis_protocol::ledger::{
     AbortReason, Entry, EntryError, EpochResult, Outcome, UnsignedEntry,
 };
-use sodalis_protocol::recovery::{Checkpoint, CheckpointError, RecoveryRecord, RecoveryReport};
+use sodalis_protocol::recovery::{
+    CertifiedOutcome, Checkpoint, CheckpointError, RecoveryRecord, RecoveryReport,
+};
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, SigningKey};
@@ -162,6 +165,71 @@ fn handover_keeps_the_result_that_the_lost_group_may_have_published() {
     unsigned.signatures.remove(&unsigned.configuration.groups.c.signing_key);
     let error = checkpoint.verify_contents(resume_millis, &consortium).unwrap_err().to_string();
     assert!(error.contains("the new operator of group c has not signed"), "{error}");
+}
+
+#[test]
+fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
+    let mut groups = create_groups::<3>();
+    let consortium = groups[0].consortium.clone();
+    exchange_until(&mut groups, consortium.get_close_millis(FIRST) + 5_000, has_first_approval);
+    let proposal = Some(create_handover(&consortium));
+    let mut checkpoint = Checkpoint { proposal, ..create_failures(&consortium, FIRST + 5) };
+    add_reports(&mut checkpoint, &mut groups[..2]);
+    let keys = [A, B].map(get_operator_key);
+    let kept = sign_entries(&checkpoint, &keys, &consortium).unwrap().remove(0);
+    let json = serde_json::to_string(&kept.checkpoint).unwrap();
+    assert_eq!(kept.checkpoint, serde_json::from_str(&json).unwrap());
+    let mut unproven = kept.clone();
+    unproven.checkpoint.as_mut().unwrap().decision = None;
+    assert!(matches!(unproven.verify_signatures(&consortium), Err(EntryError::Votes { .. })));
+
+    let forgeries: [fn(&mut CertifiedOutcome); 3] = [
+        |it| drop(it.decision.signatures.remove(&C)),
+        |it| drop(Arc::make_mut(it.manifest.as_mut().unwrap()).contributors.pop_first()),
+        |it| {
+            let manifest_hash = it.decision.value.get_manifest_hash().unwrap();
+            it.decision.value = Value::Result { manifest_hash, body_hash: Some(Digest([7; 32])) };
+        },
+    ];
+    for forge_outcome in forgeries {
+        let mut forged = checkpoint.clone();
+        forge_outcome(forged.outcomes.get_mut(&FIRST).unwrap());
+        let error = sign_entries(&forged, &keys, &consortium).unwrap_err();
+        assert!(matches!(error, EntryError::Votes { epoch: FIRST, .. }), "{error}");
+    }
+}
+
+/// Group b checks the replacement of c, and later group c that of b. An honest member only adds approvals,
+/// and the first member reports whatever each group needs.
+#[test]
+fn members_approve_at_most_one_of_two_mutual_replacements() {
+    for member_count in 5..=8 {
+        let consortium = TestConsortium::new(member_count).consortium;
+        let key = SigningKey::generate_random().get_public_key();
+        let is_approved = |group: GroupId, reports: &[&[GroupId]]| {
+            let mut version = consortium.get_latest().create_successor(FIRST);
+            (version.replaced_group, version.groups[group].signing_key) = (Some(group), key);
+            let proposal = Some(Arc::new(Proposal::new(version)));
+            let faulty_report = [group];
+            let approvals =
+                [&faulty_report[..]].into_iter().chain(reports.iter().copied()).map(|groups| {
+                    Approvals(groups.iter().map(|&group| Operator { group, key }).collect())
+                });
+            let reports = (0..).map(TestConsortium::get_member_name).zip(approvals).collect();
+            let checkpoint = Checkpoint { proposal, ..Checkpoint::new(consortium.get_genesis()) };
+            checkpoint.check_approvals(&reports, &consortium).is_ok()
+        };
+        let honest_count = member_count - 1;
+        assert!(is_approved(C, &vec![&[C][..]; honest_count - 1]), "one absent member blocks it");
+        for first_count in 0..=honest_count {
+            let earlier = vec![&[C][..]; first_count];
+            let later = [vec![&[B, C][..]; first_count], vec![&[B]; honest_count - first_count]];
+            assert!(
+                !is_approved(C, &earlier) || !is_approved(B, &later.concat()),
+                "member_count={member_count}, first_count={first_count}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Who runs group b, and is trusted for it, around a handover.
 
 use sodalis_base::trust::TrustSource;
-use sodalis_protocol::GroupId::{B, D};
+use sodalis_protocol::GroupId::{B, C, D};
+use sodalis_protocol::config::Proposal;
 use sodalis_protocol::ledger::{Outcome, UnsignedEntry};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupSet, Keyring, Party};
+use sodalis_protocol::{Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Party};
 
 const PARTY: Party = Party::Group(B);
 
@@ -75,5 +76,33 @@ fn replaced_operator_of_four_groups_is_revoked_before_the_first_upload_to_its_su
             history.has_two_operators(B, Epoch(epoch.0 - 1))
                 && !history.has_two_operators(B, epoch)
         );
+    }
+}
+
+/// The operator that leaves one group may be the one that gets another, and would then have every component.
+#[test]
+fn new_operator_is_recorded_only_once_no_retired_operator_is_trusted() {
+    let fixture = TestConsortium::with_groups(GroupSet::FOUR, 5, |it| {
+        it.groups[D].authorities = vec!["old".into()];
+    });
+    let mut removal =
+        fixture.consortium.get_latest().create_successor(TestConsortium::FIRST_EPOCH + 16);
+    removal.groups.d = None;
+    let histories = [GroupSet::THREE, GroupSet::FOUR].map(|groups| record_handover(groups).0);
+    for history in histories.iter().chain([&*fixture.record_version(removal).consortium]) {
+        let (parent, first_epoch) = (history.get_latest(), history.get_latest().first_epoch);
+        let unchanged = parent.create_successor(first_epoch);
+        let (mut handover, mut addition) = (unchanged.clone(), unchanged.clone());
+        handover.replaced_group = Some(C);
+        let has_spare = addition.groups.d.replace(parent.groups.a.clone()).is_some();
+        for epoch in (first_epoch.0 - 15..first_epoch.0 + 9).map(Epoch) {
+            let can_record =
+                |it: &Configuration| history.can_record(&Proposal::new(it.clone()), epoch);
+            let trusted = history.get_trust_set(history.get_start_millis(epoch)).authorities;
+            assert!(!can_record(&handover) || trusted.iter().all(|(_, pem)| pem != "old"));
+            assert_eq!(can_record(&handover), epoch >= first_epoch + 6, "epoch={epoch}");
+            assert!(has_spare || can_record(&addition) == can_record(&handover));
+            assert!(can_record(&unchanged));
+        }
     }
 }

@@ -214,3 +214,20 @@ fn recorded_version_cancels_a_distant_unrecorded_one_unless_that_is_a_handover()
         assert_eq!(history.get_configuration(FIRST + 2_000).version, 3);
     }
 }
+
+#[test]
+fn history_refuses_a_record_with_unverified_fields() {
+    let keys = TestConsortium::new(5);
+    let [proposal, _] = create_rivals(keys.consortium.get_latest());
+    let entry = create_entry(&keys, FIRST, proposal);
+    let mut versions = apply_entry(&keys.consortium, &entry).unwrap().get_versions().to_vec();
+    Consortium::new(versions.clone()).unwrap();
+    // A peer can encode fields that the API does not expose.
+    let mut filled = serde_json::to_value(&versions).unwrap();
+    filled[1]["record"]["entry"] = serde_json::to_value(&entry).unwrap();
+    versions[1].signatures = versions[0].clone().signatures;
+    for versions in [versions, serde_json::from_value(filled).unwrap()] {
+        let error = Consortium::new(versions).unwrap_err().to_string();
+        assert!(error.contains("must be absent"), "{error}");
+    }
+}

@@ -346,6 +346,7 @@ impl Fixture {
         GroupStatus {
             unix_millis: self.world.get_unix_millis().saturating_add_signed(clock_offset_millis),
             error_millis: [0; 2],
+            is_time_confirmed: true,
             roster: self.create_roster(group),
             leader: list_node_names(group).next(),
             head,

@@ -117,3 +117,27 @@ fn three_restored_groups_change_no_result_while_the_gateways_are_down() {
 fn four_restored_groups_change_no_result_while_the_gateways_are_down() {
     check_restore_without_gateways(&[A, B, C, D]);
 }
+
+/// Group d tells the gateways that it has their results, and gives them to no other group.
+#[test]
+fn group_that_withholds_the_newest_results_blocks_no_recovery() {
+    check_four_groups(async |cluster| {
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        cluster.wait_for_result(FIRST_EPOCH + 4).await;
+        sleep(Duration::from_secs(1)).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        let nodes = list_nodes(cluster, &[A, B, C]);
+        for node in &nodes {
+            restore_ledger(node, &backup);
+            for faulty_node in &cluster.nodes[D] {
+                node.world.set_link_blocked(faulty_node, node, true);
+            }
+        }
+        sleep(Duration::from_secs(30)).await;
+        nodes.iter().for_each(Machine::start_process);
+        recover_ledger(cluster).await;
+        check_continuation(cluster, &cluster.gateways[0], &expected).await;
+    });
+}

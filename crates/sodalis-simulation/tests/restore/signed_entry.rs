@@ -66,6 +66,20 @@ fn checkpoint_keeps_a_result_that_only_the_gateways_or_the_third_groups_log_have
     }
 }
 
+/// Starts group c, and restarts `groups`. Requires that the first epoch fails and that the fourth is
+/// published. Returns the status of the second.
+async fn restart_with_group_c(cluster: &Cluster, groups: &[GroupId], seed: u64) -> Status {
+    let restarted_nodes = list_nodes(cluster, groups);
+    restarted_nodes.iter().for_each(|node| node.kill_process());
+    restarted_nodes.iter().chain(&cluster.nodes.c).for_each(Machine::start_process);
+    cluster.wait_for_result(FIRST_EPOCH + 3).await;
+    let results = cluster.list_results(&cluster.gateways[0]);
+    match Vec::from_iter(results.iter().map(|result| result.status))[..] {
+        [Status::Failed, status, _, Status::Published] => status,
+        ref statuses => panic!("seed={seed}: unexpected statuses {statuses:?}"),
+    }
+}
+
 /// Group c's ledger gets the first entry before its replicated state does, as that of a restored group.
 /// The nodes of `restarted_groups` restart when group c returns.
 fn check_missed_first_entry(restarted_groups: &[GroupId]) {
@@ -75,17 +89,9 @@ fn check_missed_first_entry(restarted_groups: &[GroupId]) {
             sleep(Duration::from_secs(8)).await;
             cluster.nodes.c.iter().for_each(|node| node.kill_process());
             cluster.wait_for_result(FIRST_EPOCH).await;
-            let restarted_nodes = list_nodes(&cluster, restarted_groups);
-            restarted_nodes.iter().for_each(|node| node.kill_process());
-            restarted_nodes.iter().chain(&cluster.nodes.c).for_each(Machine::start_process);
-            cluster.wait_for_result(FIRST_EPOCH + 3).await;
-            let results = cluster.list_results(&cluster.gateways[0]);
-            let statuses = Vec::from_iter(results.iter().map(|result| result.status));
-            assert_eq!(statuses.len(), 4, "seed={seed}: the ledger has stopped");
-            assert_eq!(statuses[0], Status::Failed, "seed={seed}");
+            let status = restart_with_group_c(&cluster, restarted_groups, seed).await;
             // Two fenced groups leave no quorum for a manifest.
-            assert_eq!(statuses[1] == Status::Failed, !restarted_groups.is_empty(), "seed={seed}");
-            assert_eq!(statuses[3], Status::Published, "seed={seed}");
+            assert_eq!(status == Status::Failed, !restarted_groups.is_empty(), "seed={seed}");
         });
     }
 }
@@ -116,16 +122,8 @@ fn check_stop_between_first_two_epochs(restarted_groups: &[GroupId]) {
             assert!(state.get_open_epochs()[&(FIRST_EPOCH + 1)].vote.is_some(), "seed={seed}");
             cluster.nodes.c.iter().for_each(|node| node.kill_process());
             sleep(Duration::from_secs(5)).await;
-            let restarted_nodes = list_nodes(&cluster, restarted_groups);
-            restarted_nodes.iter().for_each(|node| node.kill_process());
-            restarted_nodes.iter().chain(&cluster.nodes.c).for_each(Machine::start_process);
-            cluster.wait_for_result(FIRST_EPOCH + 3).await;
-            let results = cluster.list_results(&cluster.gateways[0]);
-            let statuses = Vec::from_iter(results.iter().map(|result| result.status));
-            assert_eq!(statuses.len(), 4, "seed={seed}: the ledger has stopped");
-            assert_eq!(statuses[0], Status::Failed, "seed={seed}");
-            assert_ne!(statuses[1], Status::Failed, "seed={seed}");
-            assert_eq!(statuses[3], Status::Published, "seed={seed}");
+            let status = restart_with_group_c(&cluster, restarted_groups, seed).await;
+            assert_ne!(status, Status::Failed, "seed={seed}");
         });
     }
 }

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::FetchShares;
-use sodalis_protocol::config::{Proposal, SubmitProposal};
+use sodalis_protocol::config::{Approvals, Proposal, ReportApprovals, SubmitProposal};
 
 use super::*;
 
@@ -184,6 +184,17 @@ fn successor_fetches_no_component_of_its_predecessor() {
     });
 }
 
+async fn report_approvals(cluster: &Cluster, gateways: &[Arc<Machine>], approvals: &Approvals) {
+    for gateway in gateways {
+        let client = gateway.get_process().unwrap().create_client();
+        for node in list_nodes(cluster, &[GroupId::A, GroupId::B]) {
+            let peer = Peer { party: node.identity.party.clone(), address: node.address.clone() };
+            let request = ReportApprovals(approvals.clone());
+            client.call_rpc(&peer, &request, Duration::from_secs(1)).await.unwrap();
+        }
+    }
+}
+
 /// Group c is lost at an instant around the agreement. The operators have signed rival proposals before.
 #[test]
 fn checkpoint_gives_a_lost_group_of_three_a_successor() {
@@ -205,8 +216,14 @@ fn checkpoint_gives_a_lost_group_of_three_a_successor() {
             cluster.nodes.c.iter().for_each(|node| restore_ledger(node, &Backup::new()));
             sleep(Duration::from_secs(60)).await;
             let expected = cluster.list_results(&cluster.gateways[0]);
+            let approvals =
+                Approvals::from_version(&handover.configuration, Some(history.get_latest()));
             let request =
                 ProposeCheckpoint { proposal: Some(handover.into()), ..Default::default() };
+            report_approvals(&cluster, &cluster.gateways[..3], &approvals).await;
+            let error = cluster.try_recovery(&survivors, request.clone()).await.unwrap_err();
+            assert!(error.to_string().contains("3 of the 4 required members"), "{error}");
+            report_approvals(&cluster, &cluster.gateways[3..4], &approvals).await;
             let checkpoint = cluster.recover_ledger(&survivors, request).await;
             cluster.wait_for_result(checkpoint.resume_epoch + 12).await;
             let history = cluster.get_consortium();

@@ -163,10 +163,7 @@ impl ClusterDirectory {
                 )?;
             }
             if *role == Role::Aggregator {
-                write_file(
-                    &directory.join("keys").join(FOUNDING_MARKER_FILE),
-                    &u64::MAX.to_string(),
-                )?;
+                write_file(&directory.join("keys").join(FOUNDING_MARKER_FILE), "")?;
             }
             write_file(&directory.join("config.toml"), &self.create_config(process)?.to_string())?;
         }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -101,11 +101,27 @@ impl Connection {
         Ok(Self { consortium, data_directory, key_directory, transport, client, trusted_history })
     }
 
+    /// Like [`Self::open_with_config`], and takes newer versions from the groups.
+    pub async fn connect_to_groups(config_path: &Path) -> anyhow::Result<Self> {
+        let mut connection = Self::open_with_config(config_path)?;
+        connection.fetch_versions().await.map(|()| connection)
+    }
+
     /// Adds the recorded versions of `file`. Fails if it contradicts the known history.
     pub fn merge_history_file(&mut self, file: &Consortium) -> anyhow::Result<()> {
         extend_history(&self.trusted_history, |known| known.merge_file(file))?;
         self.consortium = self.trusted_history.borrow().clone();
         Ok(())
+    }
+
+    /// Fails unless the certificate is that of a node.
+    pub fn get_own_group(&self) -> anyhow::Result<GroupId> {
+        match self.transport.get_identity().party {
+            Party::Group(group) => Ok(group),
+            Party::Member(_) => {
+                bail!("this command needs the configuration file of an aggregator node")
+            }
+        }
     }
 
     pub fn list_endpoints(&self, group: GroupId) -> Vec<Peer> {

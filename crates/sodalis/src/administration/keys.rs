@@ -9,7 +9,6 @@ use anyhow::{Context, bail, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_host::{IfExists, parse_private_file, read_toml_file, write_private_file};
-use sodalis_ledger::{FOUNDING_MARKER_FILE, read_founding_deadline};
 use sodalis_net::certificates::{create_authority, issue_certificates};
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::{Name, Party, PublicKey, SigningKey};
@@ -142,15 +141,7 @@ impl KeyDirectory {
         Ok(())
     }
 
-    pub fn write_founding_marker(&self, deadline_millis: u64) -> anyhow::Result<()> {
-        let path = self.0.join(FOUNDING_MARKER_FILE);
-        write_private_file(&path, &deadline_millis.to_string(), IfExists::Replace)
-    }
-
     pub fn copy_signing_keys(&self, output_directory: &Path) -> anyhow::Result<()> {
-        if let Some(deadline_millis) = read_founding_deadline(&self.0) {
-            Self(output_directory.to_owned()).write_founding_marker(deadline_millis)?;
-        }
         self.list_keys("signing")?.into_iter().try_for_each(|(number, path)| {
             let destination = output_directory.join(format!("signing-{number}.key"));
             write_private_file(&destination, &read_secret(&path)?, IfExists::Replace)

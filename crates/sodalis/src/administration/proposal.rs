@@ -24,6 +24,9 @@ const SETTINGS: [&str; 6] = [
     "detection",
 ];
 
+/// Version 1 starts no sooner, so that a script can start the nodes before the first close.
+const MIN_FOUNDING_DELAY_MILLIS: u64 = 15_000;
+
 /// What a proposal changes.
 #[derive(clap::Args)]
 pub struct Changes {
@@ -52,8 +55,9 @@ impl Changes {
         let settings = self.settings.as_deref().map(read_settings_file).transpose()?;
         let changed = apply_settings(&self.change_parties(parent)?, settings.unwrap_or_default())?;
         // No recorded version starts sooner.
-        let window_millis =
-            parent.map_or(0, |it| it.timing.get_window_length() * it.timing.get_epoch_millis());
+        let window_millis = parent.map_or(MIN_FOUNDING_DELAY_MILLIS, |it| {
+            it.timing.get_window_length() * it.timing.get_epoch_millis()
+        });
         let start_in = self.start_in.max(Duration::from_millis(window_millis));
         let start_millis = u64::try_from(Timestamp::now().checked_add(start_in)?.as_millisecond())?;
         let start_epoch = start_millis.checked_div(changed.timing.get_epoch_millis()).unwrap_or(0);

@@ -7,9 +7,6 @@ use sodalis_protocol::{Configuration, Consortium, Digest, GroupId, Party, PerGro
 
 use super::keys::{KeyDirectory, PublicFile};
 
-/// For this long after signing version 1, an operator's nodes start without `sodalis group init`.
-const FOUNDING_MILLIS: u64 = 600_000;
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignatureFile {
@@ -44,9 +41,6 @@ impl SignatureFile {
             Some(key) if !is_new => check_own_keys(proposed, parent, &own).and(key)?,
             _ => check_own_keys(proposed, None, &own).and(find_key(proposed))?,
         };
-        if parent.is_none() {
-            keys.write_founding_marker(sodalis_host::get_unix_millis() + FOUNDING_MILLIS)?;
-        }
         Ok(Self { group, fingerprint, signature: key.sign_digest(digest) })
     }
 

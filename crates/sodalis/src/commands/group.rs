@@ -1,8 +1,7 @@
 //! `sodalis group`.
 
-use anyhow::bail;
 use sodalis_aggregator::{ChangeNodes, FoundGroup, SetMaintenance};
-use sodalis_protocol::{Name, Party};
+use sodalis_protocol::Name;
 
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::maintenance::start_maintenance;
@@ -48,9 +47,7 @@ enum Maintenance {
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
-    let Party::Group(group) = connection.transport.get_identity().party else {
-        bail!("this command needs the configuration file of an aggregator node");
-    };
+    let group = connection.get_own_group()?;
     let (_, status) = connection.query_group(group).await?;
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
 use sodalis_host::{IfExists, get_unix_millis, parse_file, read_toml_file, write_private_file};
 use sodalis_protocol::config::Proposal;
 use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, Digest, Name, Party, PublicKey, Signature};
+use sodalis_protocol::{Consortium, Digest, Name, PublicKey, Signature};
 
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::differences::print_proposal;
@@ -109,10 +109,7 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
         return sign_checkpoint(&checkpoint, &consortium, keys, output);
     }
     let config_path = connection.find_config_path()?;
-    let connect = async || {
-        let mut connection = Connection::open_with_config(&config_path)?;
-        connection.fetch_versions().await.map(|()| connection)
-    };
+    let connect = || Connection::connect_to_groups(&config_path);
     let accept_checkpoint = async |path: PathBuf| {
         let connection = connect().await?;
         let checkpoint = read_checkpoint(&path, &connection.consortium)?;
@@ -144,9 +141,7 @@ async fn call_own_group<R: Rpc>(
     connection: &Connection,
     request: R,
 ) -> anyhow::Result<R::Response> {
-    let Party::Group(group) = connection.transport.get_identity().party else {
-        bail!("this command needs the configuration file of an aggregator node");
-    };
+    let group = connection.get_own_group()?;
     let (peer, _) = (connection.query_group(group).await)
         .with_context(|| format!("no node of group {group} answers"))?;
     Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?)

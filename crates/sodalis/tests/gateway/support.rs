@@ -88,6 +88,7 @@ impl Transport for Disconnected {
         let status = GroupStatus {
             unix_millis: 0,
             error_millis: [0; 2],
+            is_time_confirmed: true,
             roster: Roster::default(),
             leader: None,
             head: match self.groups {

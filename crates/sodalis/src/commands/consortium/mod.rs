@@ -12,7 +12,7 @@ use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Digest, Party};
 
 use self::session::Session;
-use crate::administration::connection::ConnectionArguments;
+use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::differences::{print_proposal, print_version};
 use crate::administration::keys::KeyDirectory;
 use crate::administration::proposal::Changes;
@@ -125,7 +125,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { consortium: history_path, keys, connection, action } = arguments;
     let keys = KeyDirectory(keys);
     let session = match action.needs_connection() || connection.is_given() {
-        true => Session::connect_to_groups(&connection.find_config_path()?).await?,
+        true => {
+            Session::Online(Connection::connect_to_groups(&connection.find_config_path()?).await?)
+        }
         false => Session::read_history(&history_path)?,
     };
     match action {

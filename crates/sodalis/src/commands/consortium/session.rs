@@ -7,7 +7,7 @@ use sodalis_host::{parse_file, read_toml_file};
 use sodalis_ledger::read_keyring;
 use sodalis_net::tls::Credentials;
 use sodalis_protocol::config::{GroupConfiguration, Proposal, SubmitProposal};
-use sodalis_protocol::{Configuration, Consortium, Digest, Party};
+use sodalis_protocol::{Configuration, Consortium, Digest};
 
 use crate::administration::connection::Connection;
 use crate::administration::differences::print_proposal;
@@ -22,12 +22,6 @@ pub enum Session {
 }
 
 impl Session {
-    pub async fn connect_to_groups(config_path: &Path) -> anyhow::Result<Self> {
-        let mut connection = Connection::open_with_config(config_path)?;
-        connection.fetch_versions().await?;
-        Ok(Self::Online(connection))
-    }
-
     pub fn read_history(path: &Path) -> anyhow::Result<Self> {
         Ok(Self::Offline(path.exists().then(|| parse_file(path, str::parse)).transpose()?))
     }
@@ -117,9 +111,7 @@ impl Session {
         ignores_approvals: bool,
     ) -> anyhow::Result<()> {
         let connection = self.get_connection()?;
-        let Party::Group(group) = connection.transport.get_identity().party else {
-            bail!("this command needs the configuration file of an aggregator node");
-        };
+        let group = connection.get_own_group()?;
         let parent = connection.consortium.get_latest();
         if proposal.configuration.version <= parent.version {
             println!("the ledger has recorded it already");

@@ -144,7 +144,7 @@ fn member_installs_a_history_with_an_earlier_signing_key_of_its_own() {
 fn rotation_gives_each_process_only_the_keys_of_its_role() {
     let guide = set_up_operators();
     for (party, issue_option, expected_files) in [
-        ("a", "", "new-consortium signing-1.key signing-2.key tls.key tls.pem"),
+        ("a", "", "signing-1.key signing-2.key tls.key tls.pem"),
         ("m1", "--collector", "tls.key tls.pem"),
     ] {
         let script = format!(
