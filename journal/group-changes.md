@@ -43,3 +43,11 @@ scanner of three members and without its scanner of two. Every gateway's ledger 
 
 That run's logs showed gateways trying the successor's endpoints while the predecessor was down. The successor refused shares, but a
 poll without shares still got its roster, to which a later upload would have gone. It now refuses every poll outside its tenure.
+
+## One operator in two groups
+
+An operator of `d` that takes over `b` was trusted for both if the two versions followed each other quickly. Each group lacks a different component,
+so it could receive all of them. The manual asked operators to wait. `Consortium::can_record` now enforces that wait, for every order of removal, replacement and addition.
+
+Separating a predecessor from its successor in the transport was considered again, and not built. Both see only the components of one group, so the overlap
+leaks nothing by itself.

@@ -56,7 +56,7 @@ The entries have the hashes that the groups would have signed. So a kept result 
 ## What remains
 
 - **A snapshot that nobody declares** cannot be told from a power loss. The group counts as the faulty one, and two such groups can sign an epoch again.
-- **Among three groups, two handovers can fork the ledger,** because their signers share only one operator. For the same reason, a faulty group and an empty
+- **Among three groups, two handovers could fork the ledger** until [members became witnesses](#two-signatures-among-three-groups). A faulty group and an empty
   one can complete a result for an epoch that they had failed without the third. They cannot fail a published one.
 - **Two restored groups now always need three operators,** unless no epoch closed in between. Release 0.3.0 continued by itself once every gateway had reported.
 - **The code did not shrink.** The deleted inference had about 670 lines. The checkpoint, its proof, the founding and the commands have about 990.
@@ -76,3 +76,34 @@ with either of two rival versions. No gateway helps. The property is that an epo
 
 The last took 200 s, so the tests search it with one version. The model finds a second entry if a group skips the check of its outcomes or of
 an accepted rival, is not suspended, or is restored without a declaration. It does not cover the two signatures of a handover among three groups.
+
+## Two signatures among three groups
+
+A review found two holes in the handover of a lost group, which only two current operators can sign.
+
+**Two operator keys validated any entry,** including an invented result.
+
+| Option | Result |
+| --- | --- |
+| The successor signs the checkpoint too | Rejected. The two operators choose the successor's key, so its signature proves nothing. |
+| No handover without the lost operator | Rejected. A consortium of three that loses an operator could only be founded again. |
+| A kept result carries its `Commit` certificate | Chosen. Two keys now validate only failures, which two of three groups can sign anyway. |
+
+**Mutual replacement forked the ledger.** The signers `{a, b}` and `{a, c}` share only `a`, and no static rule changes that, so the witness must come from outside.
+Members' signatures in the proof would cost 1.3 kB for each entry with 40 members. Instead the honest signer's group counts the approvals that the
+gateways already report. It needs half of the members and one more, so two such sets share two members, of which one may be faulty.
+A member's approvals only grow, and it counts only while it has none for another group. So it counts for at most one of the two handovers.
+
+One case remains. If the replaced group still runs, it and a faulty operator can sign ordinary failures beside the new branch. Refusing the handover
+while that group answers would let a faulty group prevent its own replacement.
+
+## The founding marker
+
+Signing version 1 used to found the nodes that started within 10 minutes. The marker was in the key directory, which a service cannot write, so groups
+that were wiped in that time could found again. It is gone, except in the directories of `cluster init`, where a node deletes it. Version 1 now starts
+at least 15 s after its proposal, so a script that starts the nodes at once still needs no `group init`.
+
+## A group that claims to be level
+
+A gateway uploaded only if no group claimed to have its results. One group could make that claim, and give the results to nobody
+(`group_that_withholds_the_newest_results_blocks_no_recovery`). The gateway now uploads whenever two groups lack them, and to both, because one may discard the upload.

@@ -34,6 +34,13 @@ The last two rows trade one risk for another. Without the gateways' vote, two gr
 look exactly like two that return from a long outage. The rules bound the damage of the first case by 5 minutes, or
 by the duration of the fault, where 0.3.0 had none. They bound the delay of the second by the outage's length.
 
+### A third group that has kept running
+
+The two cases differ in one respect if the third group never stopped: its nodes still have the estimate from before the fault. A status now says whether
+the report agrees with the node's confirmed estimate. A starting node takes no time that is over 20 s after every such report, unless three groups confirm it.
+A first version still allowed 20 s past the ledger's next close, and clocks that were 25 s ahead then failed each epoch 5 s before its close. The fence was tried on paper as the sign of a running group. It fails for a running group whose own clocks have stepped back,
+which would then stop the restart of the other two.
+
 ## A group's report
 
 A node used to continue samples of its voters' clocks for up to 4 s, so a pause of its virtual machine made it report

@@ -4,7 +4,8 @@
 Release 0.3.0 founds three groups. Under load, the consortium then upgrades, adds a fourth group,
 rotates every operator's keys, loses an operator, and replaces it. After the upgrade, every epoch
 must be published with every member and with its planted scanner, and the ledger must verify from
-its first entry. The run takes about 14 minutes, because each version waits 160 s for its start.
+its first entry. Finally, all groups are restored from a backup that release 0.3.0 wrote, and no
+result may change. The run takes about 15 minutes, because each version waits 160 s for its start.
 """
 
 import argparse
@@ -267,6 +268,41 @@ class Consortium:
         stop_processes(self.processes.pop(party), is_crash=True)
         shutil.rmtree(self.root / party)
 
+    def repeat_online(self, party: str, *arguments: str | Path) -> None:
+        """Repeats a command until it succeeds, as the runbook says."""
+
+        def try_command() -> bool:
+            try:
+                self.run_online(party, *arguments)
+            except subprocess.CalledProcessError:
+                return False
+            return True
+
+        wait_until(f"success of {arguments[:2]} at {party}", try_command, 120)
+
+    def restore_groups(self, parties: list[str], backup: Path) -> None:
+        """Deletes the data of all their nodes, and follows docs/operating/recovery.md."""
+        nodes = [(party, node) for party in parties for node in self.processes[party]]
+        stop_processes([node for _, node in nodes], is_crash=True)
+        history = self.processes[MEMBERS[0]][0].directory / "data/consortium.toml"
+        for party, node in nodes:
+            shutil.rmtree(node.directory / "data")
+            shutil.copy(history, self.root / party)
+            options = [f"--backup={backup}", f"--config={node.get_config_path()}"]
+            self.run_command(party, "recovery", "restore", *options)
+        time.sleep(EPOCH_SECONDS)
+        for _, node in nodes:
+            node.start_binary(self.binary)
+        checkpoint = self.root / "checkpoint.json"
+        signatures = [self.root / f"{party}.checkpoint-signature" for party in parties]
+        for party in parties:
+            self.repeat_online(party, "recovery", "begin")
+        self.repeat_online(parties[0], "recovery", "propose", "--output", checkpoint)
+        for party, path in zip(parties, signatures, strict=True):
+            self.repeat_online(party, "recovery", "sign", checkpoint, "--output", path)
+        self.run_online(parties[0], "recovery", "apply", checkpoint, *signatures)
+        self.wait_for_health(parties)
+
     def check_ledger(self, member: str, epochs: range) -> list[str]:
         """Verifies the whole ledger of `member`, and returns the violations in `epochs`."""
         gateway, path = self.processes[member][0], self.root / member / "results.jsonl"
@@ -293,12 +329,40 @@ def find_violation(result: dict[str, Any]) -> str | None:
     return None if listed_counts == [3] else f"lists the scanners of {listed_counts} members"
 
 
+def check_epochs(consortium: Consortium, epochs: range) -> None:
+    violations = [it for member in MEMBERS for it in consortium.check_ledger(member, epochs)]
+    if violations:
+        raise SystemExit("\n".join(violations))
+    print(f"all {len(epochs)} epochs from {epochs[0]} on are published, with every member")
+
+
+def check_restore(consortium: Consortium, parties: list[str], backup: Path) -> None:
+    """A gateway that has lost its ledger must get the same results from the restored groups."""
+    gateway = consortium.processes[MEMBERS[-1]][0]
+
+    def list_hashes() -> list[str]:
+        lines = (gateway.fetch_text("/v1/epochs?after=0") or "").splitlines()
+        return [json.loads(line)["hash"] for line in lines]
+
+    expected = list_hashes()
+    consortium.restore_groups(parties, backup)
+    check_epochs(consortium, range(get_current_epoch() + 1, get_current_epoch() + 3))
+    stop_processes([gateway], is_crash=True)
+    shutil.rmtree(gateway.directory / "data/ledger")
+    gateway.start_binary(consortium.binary)
+    wait_until("refill of the earlier results", lambda: list_hashes()[: len(expected)] == expected)
+    print(f"the restored groups serve all {len(expected)} earlier results unchanged")
+
+
 def run_lifecycle(consortium: Consortium, binary: Path, records_per_second: int) -> None:
     log_step("founding three groups with the old release")
     consortium.found_consortium()
     consortium.start_load(records_per_second)
     consortium.wait_for_epoch(get_current_epoch() + 2)
     consortium.wait_for_status("published")
+
+    backup = consortium.root / "backup"
+    consortium.run_online("a", "backup", "--output", backup)
 
     log_step("upgrading")
     consortium.upgrade_processes(binary)
@@ -319,11 +383,10 @@ def run_lifecycle(consortium: Consortium, binary: Path, records_per_second: int)
 
     log_step("losing the operator of group b, so that results need both new operators")
     consortium.destroy_operator("b")
-    epochs = range(first_epoch, get_current_epoch() + 2)
-    violations = [it for member in MEMBERS for it in consortium.check_ledger(member, epochs)]
-    if violations:
-        raise SystemExit("\n".join(violations))
-    print(f"all {len(epochs)} epochs after the upgrade are published, with every member")
+    check_epochs(consortium, range(first_epoch, get_current_epoch() + 2))
+
+    log_step("restoring all groups from the backup of the old release")
+    check_restore(consortium, ["a", "c-successor", "d"], backup)
 
 
 def main() -> None:

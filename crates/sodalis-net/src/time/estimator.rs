@@ -240,9 +240,9 @@ impl TimeEstimator {
         if self.phase != Phase::Confirmed {
             // Two groups that start with clocks ahead look like two that return from an outage. They
             // are believed once the process has run for as long as that outage lasted.
-            let waited_millis = if is_refuted { 0 } else { 2 * self.get_uptime_millis() };
-            let waited_millis = ledger.next_close_millis.saturating_add(waited_millis);
-            has_quorum || is_reached(previous_millis) || is_reached(waited_millis)
+            let waited_millis =
+                ledger.next_close_millis.saturating_add(2 * self.get_uptime_millis());
+            has_quorum || !is_refuted && (is_reached(previous_millis) || is_reached(waited_millis))
         } else if millis.abs_diff(previous_millis) <= MAX_CORRECTION_MILLIS {
             true
         } else if is_near(previous_millis) {

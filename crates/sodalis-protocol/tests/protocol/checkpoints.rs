@@ -184,8 +184,8 @@ fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
     assert!(matches!(unproven.verify_signatures(&consortium), Err(EntryError::Votes { .. })));
 
     let forgeries: [fn(&mut CertifiedOutcome); 3] = [
-        |it| drop(it.decision.signatures.remove(&C)),
-        |it| drop(Arc::make_mut(it.manifest.as_mut().unwrap()).contributors.pop_first()),
+        |it| _ = it.decision.signatures.remove(&C),
+        |it| it.manifest = Some(TestConsortium::new(5).create_manifest(FIRST)),
         |it| {
             let manifest_hash = it.decision.value.get_manifest_hash().unwrap();
             it.decision.value = Value::Result { manifest_hash, body_hash: Some(Digest([7; 32])) };

@@ -12,6 +12,7 @@ mod faulty_group;
 mod group;
 mod model;
 mod properties;
+mod receipts;
 mod transcript;
 pub mod versions;
 mod window_walk;
