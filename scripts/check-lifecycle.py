@@ -281,7 +281,7 @@ class Consortium:
         wait_until(f"success of {arguments[:2]} at {party}", try_command, 120)
 
     def restore_groups(self, parties: list[str], backup: Path) -> None:
-        """Deletes the data of all their nodes, and follows docs/operating/recovery.md."""
+        """Deletes the data of all their nodes, and follows docs/runbooks/restore.md."""
         nodes = [(party, node) for party in parties for node in self.processes[party]]
         stop_processes([node for _, node in nodes], is_crash=True)
         history = self.processes[MEMBERS[0]][0].directory / "data/consortium.toml"
