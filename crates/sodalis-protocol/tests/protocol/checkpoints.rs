@@ -185,7 +185,10 @@ fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
 
     let forgeries: [fn(&mut CertifiedOutcome); 3] = [
         |it| _ = it.decision.signatures.remove(&C),
-        |it| it.manifest = Some(TestConsortium::new(5).create_manifest(FIRST)),
+        |it| {
+            let manifest = Arc::make_mut(it.manifest.as_mut().unwrap());
+            manifest.contributors.insert(TestConsortium::get_member_name(0), Digest([7; 32]));
+        },
         |it| {
             let manifest_hash = it.decision.value.get_manifest_hash().unwrap();
             it.decision.value = Value::Result { manifest_hash, body_hash: Some(Digest([7; 32])) };

@@ -18,7 +18,7 @@ use super::{MANIFEST, Member, Scenario};
 use crate::group::FIRST;
 
 const COUNTED: &str = "every decided manifest has a submission with three receipts";
-const THREE_GROUPS: Scenario = Scenario { groups: GroupSet::THREE, max_view: 0, ..MANIFEST };
+const THREE_GROUPS: Scenario = Scenario { groups: GroupSet::THREE, ..MANIFEST };
 
 /// Returns whether a group gives a receipt for a submission before the manifest is decided.
 type ReceiptRule = fn(&GroupState, &Name, Digest) -> bool;
@@ -135,17 +135,26 @@ fn search_receipts(
     checker
 }
 
+fn check_receipts(scenario: Scenario) {
+    search_receipts(scenario, |state, member, id| {
+        state.has_sealed_own_acceptance(FIRST, member, id)
+    })
+    .assert_properties();
+}
+
 #[test]
 fn submission_with_the_receipts_of_three_groups_is_in_every_manifest() {
-    for member in [Member::Late, Member::Equivocating] {
-        for (max_view, restart_count) in [(1, 0), (0, 2)] {
-            let scenario = Scenario { member, max_view, restart_count, ..THREE_GROUPS };
-            search_receipts(scenario, |state, member, id| {
-                state.has_sealed_own_acceptance(FIRST, member, id)
-            })
-            .assert_properties();
-        }
-    }
+    check_receipts(THREE_GROUPS);
+    check_receipts(Scenario { member: Member::Equivocating, ..THREE_GROUPS });
+    check_receipts(Scenario { max_view: 0, restart_count: 2, ..THREE_GROUPS });
+}
+
+#[test]
+#[ignore = "extended: takes some CPU-minutes"]
+fn restarts_from_old_disks_drop_no_submission_with_three_receipts() {
+    let scenario = Scenario { member: Member::Equivocating, ..THREE_GROUPS };
+    check_receipts(Scenario { restart_count: 1, ..scenario });
+    check_receipts(Scenario { max_view: 0, restart_count: 2, ..scenario });
 }
 
 #[test]
