@@ -6,24 +6,38 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use jiff::Timestamp;
-use jiff::civil::Date;
 use serde::Deserialize;
-use sodalis_history::{EventBatch, EventCursor, EventId};
+use sodalis_history::{EventBatch, EventCursor, EventId, EventType};
 use tokio::time::timeout;
 
 use super::Api;
 use super::blocklist::LOAD_TIMEOUT;
 use super::error::{ApiError, ApiResult};
+use super::search::parse_time_parameter;
 use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
 use crate::Frontend;
 use crate::clock::convert_to_timestamp;
-use crate::frontend::{EventFeed, EventHeader};
+use crate::frontend::{EventFeed, EventHeader, TypeFilter};
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
     after: Option<EventId>,
     since: Option<String>,
+    until: Option<String>,
+    /// Names, separated by commas.
+    #[serde(rename = "type")]
+    types: Option<String>,
+}
+
+impl EventQuery {
+    fn parse_types(&self) -> ApiResult<TypeFilter> {
+        let Some(names) = &self.types else { return Ok(TypeFilter::new(&EventType::ALL)) };
+        let types = names.split(',').map(|name| serde_json::from_value(name.trim().into()));
+        let types: Vec<_> = (types.collect::<Result<_, _>>())
+            .map_err(|error| ApiError::from_invalid_request(format!("type has an {error}")))?;
+        Ok(TypeFilter::new(&types))
+    }
 }
 
 /// Reads the log in order, and fails if events that the reader needs are deleted or lost.
@@ -38,7 +52,7 @@ impl EventReader {
         let feed = &frontend.events;
         let consortium = frontend.gateway.get_consortium();
         let genesis_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
-        let since = query.since.as_deref().map(parse_time).transpose()?;
+        let since = parse_time_parameter("since", query.since.as_deref(), &frontend.gateway)?;
         let since = since
             .filter(|&time| query.after.is_none() && time >= convert_to_timestamp(genesis_millis));
         if !feed.is_current() {
@@ -48,8 +62,7 @@ impl EventReader {
             {
                 return Ok(reader);
             }
-            let catch_up = timeout(LOAD_TIMEOUT, feed.wait_until_current()).await;
-            catch_up.map_err(|_| ApiError::from_unavailability("the event log is catching up"))?;
+            wait_for_log(feed).await?;
         }
         Self::open_at_position(feed, query.after, since).await
     }
@@ -81,6 +94,11 @@ impl EventReader {
     }
 }
 
+pub(super) async fn wait_for_log(feed: &EventFeed) -> ApiResult<()> {
+    let catch_up = timeout(LOAD_TIMEOUT, feed.wait_until_current()).await;
+    catch_up.map_err(|_| ApiError::from_unavailability("the event log is catching up"))
+}
+
 fn describe_gap(position: String) -> ApiError {
     let cause = format!(
         "events {position} are no longer retained; discard the state that the earlier ones built, \
@@ -89,37 +107,35 @@ fn describe_gap(position: String) -> ApiError {
     ApiError(StatusCode::GONE, cause)
 }
 
-/// Parses an RFC 3339 time, a UTC date, or Unix seconds.
-fn parse_time(text: &str) -> ApiResult<Timestamp> {
-    let parse_date = || Date::strptime("%F", text).ok()?.to_zoned(jiff::tz::TimeZone::UTC).ok();
-    // A query string turns the unescaped `+` of an offset into a space.
-    let parse_offset =
-        || text.rsplit_once(' ').and_then(|(time, offset)| format!("{time}+{offset}").parse().ok());
-    (text.parse().ok())
-        .or_else(parse_offset)
-        .or_else(|| Some(parse_date()?.timestamp()))
-        .or_else(|| Timestamp::from_second(text.parse().ok()?).ok())
-        .ok_or_else(|| {
-            ApiError::from_invalid_request(format!(
-                "since is {text:?}, expected a time with an offset such as 2027-01-15T08:00:00Z, \
-                 a date, or Unix seconds"
-            ))
-        })
-}
-
 pub async fn list_events(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Response> {
+    let until = parse_time_parameter("until", query.until.as_deref(), &api.frontend.gateway)?;
+    let filter = query.parse_types()?;
+    let is_filtered = until.is_some() || query.types.is_some();
+    let is_in_period = move |header: &EventHeader| until.is_none_or(|until| header.time < until);
     let mut reader = EventReader::open_at_query(&api.frontend, query).await?;
     let last_id = reader.feed.use_log(|log| log.read_last_id()).await;
     let last_id = last_id.map_err(ApiError::from_unavailability)?;
     Ok(stream_response(JSON_LINES, |body| async move {
         while reader.cursor.after_id < last_id
             && let EventBatch { lines, .. } = reader.read_batch().await?
-            && !lines.is_empty()
+            && let Some(last_line) = lines.lines().next_back()
         {
-            body.send_bytes(lines).await?;
+            if !is_filtered {
+                body.send_bytes(lines).await?;
+                continue;
+            }
+            let events = filter.select_events(&lines)?.into_iter();
+            let events = events.take_while(|(header, _)| is_in_period(header));
+            let chunk = String::from_iter(events.flat_map(|(_, line)| [line, "\n"]));
+            if !chunk.is_empty() {
+                body.send_bytes(chunk).await?;
+            }
+            if !is_in_period(&serde_json::from_str(last_line)?) {
+                break;
+            }
         }
         Ok(())
     }))
@@ -131,6 +147,10 @@ pub async fn stream_events(
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let query = EventQuery { after: parse_last_event_id(&headers)?.or(query.after), ..query };
+    if query.until.is_some() {
+        return Err(ApiError::from_invalid_request("a stream does not end, so it takes no until"));
+    }
+    let filter = query.parse_types()?;
     let permit = api.budget.admit_stream()?;
     let reader = match EventReader::open_at_query(&api.frontend, query.clone()).await {
         Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, _)) if !api.frontend.events.is_current() => {
@@ -149,13 +169,14 @@ pub async fn stream_events(
         };
         let (_permit, mut appends) = (permit, reader.feed.watch_last_id());
         loop {
-            let mut chunk = Vec::new();
-            for line in reader.read_batch().await?.lines.lines() {
-                write!(
-                    chunk,
-                    "id: {}\ndata: {line}\n\n",
-                    serde_json::from_str::<EventHeader>(line)?.id
-                )?;
+            let (mut chunk, batch) = (Vec::new(), reader.read_batch().await?);
+            let events = filter.select_events(&batch.lines)?;
+            for (header, line) in &events {
+                write!(chunk, "id: {}\ndata: {line}\n\n", header.id)?;
+            }
+            // An id without data makes a client resume after the events that the filter drops.
+            if !batch.lines.is_empty() && events.last().is_none_or(|it| it.0.id != batch.last_id) {
+                write!(chunk, "id: {}\n\n", batch.last_id)?;
             }
             match chunk.is_empty() {
                 true => body.keep_alive_until(appends.changed()).await??,
@@ -163,22 +184,4 @@ pub async fn stream_events(
             }
         }
     }))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn since_accepts_common_spellings_and_refuses_a_local_time() {
-        let expected: Timestamp = "2027-01-15T00:00:00Z".parse().unwrap();
-        for text in
-            ["2027-01-15", "2027-01-15 00:00:00z", "2027-01-15T01:00:00 01:00", "1799971200"]
-        {
-            assert_eq!(parse_time(text).unwrap(), expected, "text={text}");
-        }
-        for text in ["2027-01-15T00:00:00", "yesterday", "1799971200000", ""] {
-            assert!(parse_time(text).is_err(), "text={text}");
-        }
-    }
 }
