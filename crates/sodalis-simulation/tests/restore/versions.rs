@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::FetchShares;
+use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint};
 use sodalis_protocol::config::{Approvals, Proposal, ReportApprovals, SubmitProposal};
 
 use super::*;
@@ -232,5 +233,40 @@ fn checkpoint_gives_a_lost_group_of_three_a_successor() {
             cluster.nodes.c.iter().for_each(Machine::start_process);
             check_continuation(&cluster, &cluster.gateways[0], &expected).await;
         });
+    });
+}
+
+#[test]
+fn remaining_group_that_is_down_from_its_signature_until_the_handover_has_started_rejoins() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 2).await;
+        let (survivors, history) = ([GroupId::A, GroupId::B], cluster.get_consortium());
+        cluster.nodes.c.iter().for_each(|node| restore_ledger(node, &Backup::new()));
+        sleep(Duration::from_secs(60)).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        let handover = create_handover(&cluster, &survivors);
+        let approvals =
+            Approvals::from_version(&handover.configuration, Some(history.get_latest()));
+        report_approvals(&cluster, &cluster.gateways, &approvals).await;
+        let request = ProposeCheckpoint { proposal: Some(handover.into()), ..Default::default() };
+        let checkpoint = cluster.propose_checkpoint(&survivors, request).await.unwrap();
+        for group in survivors {
+            cluster.call_as_operator(group, AcceptCheckpoint(checkpoint.clone())).await.unwrap();
+        }
+        cluster.nodes.b.iter().for_each(|node| node.cut_power());
+        let signatures = cluster.sign_checkpoint(&survivors, &checkpoint);
+        cluster
+            .call_as_operator(GroupId::A, ApplyCheckpoint(checkpoint, signatures))
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let history = cluster.get_consortium();
+        cluster.nodes.c.iter().for_each(|node| cluster.install_consortium(node, &history));
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(170)).await;
+        assert!(history.get_latest().first_epoch < cluster.get_current_epoch());
+        cluster.nodes.b.iter().for_each(Machine::start_process);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
 }

@@ -157,7 +157,9 @@ impl Deployment {
 
     /// The ledger records no new operator while a retired one is trusted.
     pub(super) fn add_group_too_early(&mut self) {
+        let running_operator = self.operators[3];
         let proposal = self.sign_fourth_group();
+        self.operators[3] = running_operator;
         self.wait_for_status("it is fully signed");
         // The groups collect each other's signatures every 2 s.
         self.wait_for_all_members(self.get_current_epoch() + 5);
