@@ -27,6 +27,43 @@ the bulk threads and their handlers take 1.4 s a group, and context switches are
 tried: raising `SO_RCVLOWAT` to the rest of a message, which would save wake-ups but needs a timer for a
 cancelled one.
 
+### At 400 members
+
+A design review asked again for `h2`, which would delete about 1,300 lines. The program `epochs` gives one node 400 connections. In each epoch,
+each carries an upload of 900 kB and six small calls. These are CPU milliseconds an epoch, in four alternating runs on two cores of a busy machine:
+
+| | The node | All members |
+| --- | --- | --- |
+| A bare `h2` server and client, without quotas, deadlines or path selection | 236, 249, 250, 267 | 271, 281, 254, 272 |
+| The product, with them | 180, 191, 192, 184 | 216, 229, 220, 229 |
+
+`h2` costs the node 34% more, which is 0.2 CPU-seconds a group, or about 3% of the target for 400 members. The likely cause is one more copy of each
+byte, from its frame buffer. That alone is a weak reason. The multiplexer stays also because `h2` has no priorities, so the order of shards and the
+overtaking by small messages would need a scheduler on top of it, as would the pacer.
+
+## Libraries for backoff, rate limits and CSV
+
+- **`backon` computes the retry delays.** Its jitter adds up to 100%, so halved limits give the earlier range of 50% to 100%.
+- **`governor` does not fit.** The limiter here is charged after the work, may go into debt, takes refunds, and counts fractions of a second.
+  `governor` admits whole cells before the work, and has no refund.
+- **`csv` writes every CSV file, but does not read nfdump's.** That reader tries several delimiters on each line until it finds the header below a title, and borrows
+  the cells. Its splitter has 7 lines, which is less than a `csv::Reader` for each line and delimiter would need.
+
+## Paths that drop large packets
+
+The review also proposed to replace the padded probes with the kernel's remedies. `black_hole.py` times a burst of 800 kB on a warm connection, after its path has begun to drop large packets without an ICMP error:
+
+| Remedy | MTU 1,500, path 1,400 | MTU 9,000, path 1,500 | The next burst |
+| --- | --- | --- | --- |
+| None | Stalls | Stalls | Stalls |
+| `tcp_mtu_probing = 1` | 6.7 s | 6.6 s | Under 0.03 s |
+| `tcp_mtu_probing = 2` | 6.6 s | 6.6 s | Under 0.03 s |
+| `TCP_MAXSEG` of 1,460 | Stalls | 0.02 s | The same |
+
+Probing starts only after five retransmission timeouts. That is twice the seal deadline, and each new connection pays it again, whereas a padded probe opens a tunnel after 0.6 s.
+So the padding stays. Probing is now in the kernel settings too, because it ends the stall on a path that drops only jumbo frames, which the padding cannot see.
+The MSS limit is not the default, because it would take jumbo frames from every healthy path; the manual offers it as a route option.
+
 ## Control behind bulk
 
 The lanes already had their own connections, but shared a thread, on which a control call waited for one

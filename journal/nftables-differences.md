@@ -37,3 +37,12 @@ A complete script needs no token, because loading it again is harmless. It is re
 ## Cost
 
 A long list's update is no longer one transaction. If the gateway stops, an element can expire up to 10 minutes before its entry.
+
+## Thirty minutes with a million bots
+
+Both runs used the long command of `docs/reference/botnet-benchmark.md`, without a memory limit or a bouncer.
+
+| | On CPUs shared with builds and tests | On 8 CPUs of its own (9ad87644) |
+| --- | --- | --- |
+| Epochs that were lost, of 180 | 6 | 0 |
+| Close to nftables, median and maximum | 4.1 s, 24 s | 2.6 s, 3.7 s |

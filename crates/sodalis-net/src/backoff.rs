@@ -2,30 +2,35 @@
 
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use backon::{BackoffBuilder, ExponentialBuilder};
+
+/// After this many retries, every delay has reached its limit.
+const MAX_DOUBLING_COUNT: usize = 32;
 
 /// Exponential backoff with jitter, so that callers who failed together do not retry together.
 #[derive(Clone, Debug)]
 pub struct Backoff {
-    min_delay: Duration,
-    max_delay: Duration,
-    next_limit: Duration,
-    random: SmallRng,
+    builder: ExponentialBuilder,
+    seed: u64,
+    retry_count: usize,
 }
 
 impl Backoff {
     /// `seed` must differ between processes. [`Client::create_backoff`](crate::Client) supplies one.
     pub fn new(min_delay: Duration, max_delay: Duration, seed: u64) -> Self {
         assert!(min_delay <= max_delay, "min_delay {min_delay:?} exceeds max_delay {max_delay:?}");
-        Self { min_delay, max_delay, next_limit: min_delay, random: SmallRng::seed_from_u64(seed) }
+        // The jitter adds up to 100% to a delay.
+        let builder = ExponentialBuilder::new().with_jitter().without_max_times();
+        let builder = builder.with_min_delay(min_delay / 2).with_max_delay(max_delay / 2);
+        Self { builder, seed, retry_count: 0 }
     }
 
     /// Returns 50% to 100% of a limit that starts at `min_delay` and doubles up to `max_delay`.
     pub fn draw_delay(&mut self) -> Duration {
-        let delay = self.next_limit.mul_f64(self.random.random_range(0.5..=1.0));
-        self.next_limit = self.next_limit.saturating_mul(2).min(self.max_delay);
-        delay
+        let delay = self.builder.with_jitter_seed(self.seed).build().nth(self.retry_count);
+        self.seed = self.seed.wrapping_add(1);
+        self.retry_count = MAX_DOUBLING_COUNT.min(self.retry_count + 1);
+        delay.expect("the number of delays is unlimited")
     }
 
     /// Sleeps for [`Self::draw_delay`].
@@ -35,7 +40,7 @@ impl Backoff {
 
     /// Returns to `min_delay`. Call it after a success.
     pub fn reset_delay(&mut self) {
-        self.next_limit = self.min_delay;
+        self.retry_count = 0;
     }
 }
 
