@@ -29,3 +29,9 @@ These are three alternating runs of `sodalis benchmark --members 40 --epochs 6 -
 | A group's CPU-seconds in an epoch | 2.94, 2.89, 3.37 | 3.13, 3.58, 3.18 |
 
 So jemalloc costs about 7% of both. Memory decided it. The chosen options still grew by 9% in those two minutes, and no soak of hours has run. The build also needs `make`. The examples that time single crates still use mimalloc.
+
+## The decay time
+
+We assumed that a page which every epoch reuses never decays. It does: jemalloc samples only the number of free pages, so it cannot tell them from pages that lay idle.
+With a decay of 60 s, an idle gateway's compute threads took 64 to 98 ms an epoch, nearly all in the kernel, which zeroed the heap reserve again. With no decay they took 6 ms.
+The decay is now 15 minutes, so that memory still returns after an outbreak.

@@ -9,12 +9,13 @@ use sodalis_collector::intake::{FlowHistory, Intake};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::ledger::{AbortReason, Entry, Status};
 use sodalis_protocol::{Epoch, GroupId, Party};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Gateway;
 use super::groups::GroupHealth;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A new result is checked at once.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Exporters commonly repeat their templates once a minute.
 const NO_FLOWS_TIMEOUT_MILLIS: u64 = 60_000;
 /// Withheld epochs are critical once there are this many in a row, and they span
@@ -76,7 +77,8 @@ impl Gateway {
             tracing::warn!(kind = "root_zone_missing", "{warning}");
         }
         loop {
-            if let Some(epoch) = self.ledger.get_head().next_epoch.get_previous()
+            let next_epoch = self.ledger.get_head().next_epoch;
+            if let Some(epoch) = next_epoch.get_previous()
                 && epoch > self.get_start_epoch()
                 && let Ok(Some(entry)) = self.ledger.read_entry(epoch).await
             {
@@ -96,7 +98,7 @@ impl Gateway {
                 }
             }
             previous = current;
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            let _ = timeout(CHECK_INTERVAL, self.ledger.wait_for_epoch(next_epoch)).await;
         }
     }
 

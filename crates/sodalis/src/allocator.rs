@@ -6,9 +6,10 @@ use std::ffi::CStr;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// An aggregator or a gateway needs the same hundreds of megabytes in every epoch. So freed pages
-/// are kept for a minute, in one arena that all threads reuse. Only an outbreak needs blocks of
-/// over 32 MiB, which return to the kernel at once. `_RJEM_MALLOC_CONF` overrides these options.
-const OPTIONS: &CStr = c"narenas:1,dirty_decay_ms:60000,oversize_threshold:33554432,thp:always";
+/// are kept in one arena that all threads reuse. jemalloc purges even reused pages once in each decay
+/// time, which is therefore long. Only an outbreak needs blocks of over 32 MiB, which return to the
+/// kernel at once. `_RJEM_MALLOC_CONF` overrides these options.
+const OPTIONS: &CStr = c"narenas:1,dirty_decay_ms:900000,oversize_threshold:33554432,thp:always";
 
 // SAFETY: jemalloc reads this symbol as a pointer to a C string, and defines it only weakly.
 #[expect(unsafe_code, reason = "jemalloc takes its options from a symbol")]
