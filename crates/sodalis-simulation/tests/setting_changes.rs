@@ -1,6 +1,8 @@
 //! Versions that each change one setting give the exact result in every epoch. The detection
 //! settings have their own test, in `sodalis-detect`.
 
+use std::time::Duration;
+
 use sodalis_protocol::config::{LayoutKey, Timing};
 use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
@@ -44,7 +46,8 @@ fn list_setting_changes() -> Vec<Change> {
         ipv4_row_capacity = 128,
         ipv6_row_capacity = 64,
         max_expanded_prefixes = 128,
-        max_probed_port = 511
+        max_probed_port = 511,
+        compact_root_votes = Some(32)
     );
     let others = list_changes!(
         Configuration,
@@ -106,6 +109,35 @@ fn each_changed_setting_applies_to_exactly_the_epochs_of_its_version() {
             Vec::from_iter(withheld.map(|it| (it.epoch, it.status))),
             [(withheld_epoch, Status::Withheld)]
         );
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn removed_member_contributes_from_its_old_disk_after_its_readmission() {
+    let report = run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: MEMBER_COUNT, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        let gateway = &cluster.gateways[MEMBER_COUNT - 1];
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        let record_members = async |member_count| {
+            let mut version = cluster.get_consortium().get_latest().create_successor(FIRST_EPOCH);
+            version
+                .members
+                .clone_from(&TestConsortium::new(member_count).consortium.get_latest().members);
+            cluster.record_version(version).await
+        };
+        let removal_epoch = record_members(MEMBER_COUNT - 1).await;
+        cluster.wait_for_result(Epoch(removal_epoch.0 - 1)).await;
+        gateway.kill_process();
+        let readmission_epoch = record_members(MEMBER_COUNT).await;
+        cluster.exempt_gateway(gateway, Epoch(removal_epoch.0 - 1)..readmission_epoch + 2);
+        let has_started = || cluster.get_current_epoch() >= readmission_epoch;
+        world.wait_until(Duration::from_secs(300), has_started).await.unwrap();
+        gateway.start_process();
+        cluster.check_promises(readmission_epoch + 2..readmission_epoch + 4).await;
+        let result = cluster.list_results(gateway).pop().unwrap();
+        assert_eq!(result.contributors.len(), MEMBER_COUNT);
     });
     assert_eq!(report.violations, [""; 0]);
 }

@@ -41,8 +41,10 @@ impl Frontend {
             if let Some(skipped) = entry.epoch.get_previous().filter(|&epoch| epoch >= next_epoch) {
                 self.blocklist.skip_epoch(skipped).await;
             }
-            let load =
-                || self.gateway.load_sources(&entry, self.blocklist.settings.include_prefixes);
+            let load = || {
+                self.gateway
+                    .load_sources(&entry, self.blocklist.get_policy().settings.include_prefixes)
+            };
             match self.wait_in_window("the blocklist", &entry, load).await {
                 Some(result) => self.blocklist.add_result(result).await,
                 None => self.blocklist.skip_epoch(entry.epoch).await,
@@ -64,6 +66,7 @@ impl Frontend {
             if entry.epoch >= self.get_window_start()
                 && let Some(result) = self.wait_in_window("the dashboard", &entry, load).await
             {
+                self.own_floods.add_result(&result);
                 self.own_sources.add_result(&result, self.blocklist.get_window_start(entry.epoch));
                 self.timeline.add_result(
                     self.gateway.summarize_entry(&entry),

@@ -4,6 +4,7 @@
 //! The gateway is cut off from the groups: each test appends signed entries to its ledger
 //! and sets its time.
 
+mod api_schema;
 mod blocklist;
 mod bouncers;
 #[path = "../common/mod.rs"]
@@ -13,6 +14,7 @@ mod conditional_requests;
 mod daemon;
 mod dashboard;
 mod enforcement;
+mod enrichment;
 mod events;
 mod full_list;
 mod http_server;
@@ -24,10 +26,15 @@ mod model;
 mod namespace;
 mod nftables;
 mod outputs;
+mod own_floods;
+mod own_sources;
+mod policy_model;
+mod receivers;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restarts;
 mod results;
+mod routers;
 mod stored_formats;
 mod support;
 mod webhook_retries;
