@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Installs the last commit outside the checkout, from a git URL and from packages, and runs the
-# demo with each binary. It makes two release builds, so CI does not run it. Run it before a release.
+# Installs the last commit outside the checkout, from a git URL, from crates and from the Debian
+# package, and runs the demo with each binary. It makes three release builds, so CI does not run it.
+# Run it before a release. It needs root, cargo-deb and debootstrap.
 set -euo pipefail
 repository=$(git -C "$(dirname "$0")" rev-parse --show-toplevel)
 directory=$(mktemp -d)
@@ -21,6 +22,8 @@ git clone -q "$repository" clone
 # The installation below compiles the packages, which is all that verification does.
 (cd clone && cargo package --workspace --no-verify --target-dir ../packaging \
     --exclude sodalis-checker --exclude sodalis-simulation)
+package=$(clone/scripts/build-package.sh | tail -n 1)
+clone/scripts/check-package.sh "$package"
 rm -rf clone
 mkdir packages
 # The patches stand in for the registry, which does not have these versions yet.
@@ -35,4 +38,4 @@ done
 cargo install --path packages/sodalis --locked --config "$directory/patches.toml" \
     --root from-packages
 run_demo from-packages
-echo "both installations ran the demo"
+echo "all three installations ran the demo"

@@ -13,12 +13,14 @@ mod gateway;
 mod group;
 mod join;
 mod keys;
+mod own_sources;
 mod recovery;
 mod sample;
 mod status;
 mod verify;
 
-use sodalis_testbed::commands::{benchmark, cluster, demo, evaluate, generate, replay};
+use sodalis_replay::commands::{evaluate, replay};
+use sodalis_testbed::commands::{benchmark, cluster, demo, generate};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,6 +38,8 @@ pub enum Command {
     Diagnose(diagnose::Arguments),
     /// Show why an address is or is not in a gateway's blocklist
     Explain(explain::Arguments),
+    /// Export the hosts in a member's address space that results have released
+    OwnSources(own_sources::Arguments),
     /// Change or list the addresses that a gateway never blocks or reports
     Allowlist(allowlist::Arguments),
     /// Run a member's gateway
@@ -87,6 +91,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Allowlist(arguments) => allowlist::run_command(arguments),
         Command::Join(arguments) => join::run_command(arguments),
         Command::Diagnose(arguments) => diagnose::run_command(arguments),
+        Command::OwnSources(arguments) => own_sources::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),
