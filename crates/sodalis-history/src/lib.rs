@@ -1,6 +1,6 @@
 //! What a gateway derives from results for its member's operators, in one transactional database:
 //! the announced blocklist entries, the event log, the withdrawn bans, the history of each address,
-//! and the member's own reports. `docs/internals/gateway-store.md` describes the design.
+//! trends, and the member's own reports. `docs/internals/gateway-store.md` describes the design.
 //!
 //! Every function blocks on the disk.
 
@@ -15,6 +15,7 @@ mod store;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod trends;
 
 pub use addresses::{
     AddressHistory, AddressIndex, DailyReleases, PrefixReleases, ReleaseCounts, Releases,
@@ -25,6 +26,9 @@ pub use events::{
 pub use own_reports::{ListValue, OwnReports};
 pub use snapshot::{SNAPSHOT_FILE, save_snapshot};
 pub use store::{EpochFindings, EpochUpdate, ListUpdate, Position, Store, Update};
+pub use trends::{
+    Dimension, Point, Ranking, RankingOrder, RankingRow, Series, Step, Subject, Totals, Trends,
+};
 
 /// Merges `additions` into `rows`. Both are in ascending order of key, without repetition.
 fn merge_sorted<K: Ord + Copy, V: Copy>(

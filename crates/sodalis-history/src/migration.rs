@@ -31,7 +31,8 @@ const HISTORY_BLOCKS: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new(
 type HistoryRow =
     (IpNet, [Epoch; 2], u32, (u16, u64), (FlagSet<Kind>, FlagSet<Vector>, FlagSet<Service>));
 
-/// Brings a `database` of `format` to [`FORMAT_VERSION`], and then deletes the files that it has taken in.
+/// Brings a `database` of `format` to [`FORMAT_VERSION`], creates the tables that it lacks, and
+/// deletes the files that it has taken in.
 pub fn migrate_database(disk: &dyn Disk, database: &redb::Database, format: u32) -> Result<()> {
     let file_names = disk.list_directory("")?;
     let has_file = |name: &&str| file_names.iter().any(|other| other == name);
@@ -49,6 +50,13 @@ pub fn migrate_database(disk: &dyn Disk, database: &redb::Database, format: u32)
         let bans = read_disposable_file(disk, DECISIONS_FILE, decode_decisions)?;
         write_withdrawn_bans(&transaction, &bans, 0, Timestamp::UNIX_EPOCH)?;
         write_metadata(&transaction, FORMAT_KEY, &FORMAT_VERSION)?;
+        transaction.commit()?;
+    }
+    let snapshot = database.begin_read()?;
+    if !ALL_TABLES.iter().all(|table| table.exists_in(&snapshot)) {
+        let mut transaction = database.begin_write()?;
+        transaction.set_two_phase_commit(true);
+        ALL_TABLES.iter().try_for_each(|table| table.create_table(&transaction))?;
         transaction.commit()?;
     }
     let mut imported_files =

@@ -10,16 +10,17 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::WriteTransaction;
-use sodalis_blocklist::{Blocklist, Evidence, StoredEntry};
+use sodalis_blocklist::{Blocklist, Enrichment, Evidence, StoredEntry};
 use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use sodalis_sketch::{Activity, Source};
 
+use crate::addresses::DueSegment;
 use crate::database::Database;
 use crate::events::Tracker;
 use crate::tables::{read_metadata, write_metadata};
-use crate::{AddressIndex, EventId, EventLog, OwnReports, snapshot};
+use crate::{AddressIndex, EventId, EventLog, OwnReports, Trends, snapshot};
 
 /// When the file system created the file in which the store was last used.
 pub(crate) const CREATION_TIME_KEY: &str = "creation time";
@@ -27,6 +28,7 @@ pub(crate) const CREATION_TIME_KEY: &str = "creation time";
 pub struct Store {
     pub events: EventLog,
     pub addresses: AddressIndex,
+    pub trends: Trends,
     pub(crate) database: Arc<Database>,
     retention: Duration,
     writer: Mutex<Writer>,
@@ -75,6 +77,7 @@ pub enum EpochFindings<'a> {
     Published {
         sources: &'a [Source],
         activity: &'a Activity,
+        enrichment: &'a Enrichment,
         own_sources: &'a [(IpNet, Evidence)],
         first_unexpired_epoch: Epoch,
     },
@@ -112,17 +115,19 @@ impl Store {
         Self {
             events: EventLog { database: database.clone() },
             addresses: AddressIndex::new(database.clone(), timing, retention),
+            trends: Trends::new(database.clone(), timing),
             database,
             retention,
             writer: Mutex::default(),
         }
     }
 
-    /// Precedes the first update of each generation. The address history continues at
+    /// Precedes the first update of each generation. The address history and the trends continue at
     /// [`AddressIndex::get_next_epoch`].
     pub fn load_position(&self) -> Result<Position> {
         self.use_tracker(|tracker, generation| {
             self.addresses.discard_pending_rows()?;
+            self.trends.discard_pending_totals();
             Ok(Position::new(tracker, generation))
         })
     }
@@ -135,7 +140,7 @@ impl Store {
     }
 
     /// Applies `update` to the announced entries, the events, the withdrawn bans, the address
-    /// history and the position, atomically and durably. Returns the log's last id. It may be
+    /// history, the trends and the position, atomically and durably. Returns the log's last id. It may be
     /// repeated after an error.
     pub fn apply_update(&self, update: Update) -> Result<EventId> {
         let Update { generation, time, epoch, list } = update;
@@ -148,11 +153,13 @@ impl Store {
             if tracker.has_changes() || segment.is_some() {
                 let retention_start = time.checked_sub(self.retention).unwrap_or(Timestamp::MIN);
                 self.commit_in_generation(generation, |transaction| {
-                    segment.iter().try_for_each(|segment| segment.write_segment(transaction))?;
+                    segment
+                        .iter()
+                        .try_for_each(|segment| self.write_history(segment, transaction))?;
                     tracker.write_changes(transaction, retention_start)
                 })?;
             }
-            history_epoch.inspect(|epoch| self.addresses.add_epoch(epoch, segment.is_some()));
+            history_epoch.inspect(|epoch| self.extend_history(epoch, segment.is_some()));
             if list.is_some_and(|list| list.past_time.is_none()) {
                 // No replacement can begin while a snapshot is open.
                 self.database.read_snapshot(|_| {
@@ -165,7 +172,7 @@ impl Store {
         })
     }
 
-    /// Adds `epoch` to the address history alone, which lags after a start.
+    /// Adds `epoch` to only the address history and the trends, which lag after a start.
     pub fn index_epoch(&self, generation: u64, epoch: &EpochUpdate) -> Result<()> {
         let _writer = self.writer.lock();
         self.check_generation(generation)?;
@@ -173,10 +180,10 @@ impl Store {
             let segment = self.addresses.find_due_segment(epoch)?;
             if let Some(segment) = &segment {
                 self.commit_in_generation(generation, |transaction| {
-                    segment.write_segment(transaction)
+                    self.write_history(segment, transaction)
                 })?;
             }
-            self.addresses.add_epoch(epoch, segment.is_some());
+            self.extend_history(epoch, segment.is_some());
         }
         Ok(())
     }
@@ -239,6 +246,20 @@ impl Store {
                 tracker.write_changes(transaction, time)
             })
         })
+    }
+
+    fn write_history(&self, segment: &DueSegment, transaction: &WriteTransaction) -> Result<()> {
+        segment.write_segment(transaction)?;
+        self.trends.write_pending_totals(transaction)
+    }
+
+    /// `is_stored` is whether [`Self::write_history`] has just stored all earlier epochs.
+    fn extend_history(&self, epoch: &EpochUpdate, is_stored: bool) {
+        if is_stored {
+            self.trends.discard_pending_totals();
+        }
+        self.trends.add_epoch(epoch);
+        self.addresses.add_epoch(epoch, is_stored);
     }
 
     fn check_generation(&self, generation: u64) -> Result<()> {

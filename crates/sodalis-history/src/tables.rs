@@ -30,19 +30,40 @@ pub const WITHDRAWN_BANS: TableDefinition<(i64, EventId), &[u8]> =
 pub const ADDRESS_BLOCKS: TableDefinition<(u64, u64, u128), &[u8]> =
     TableDefinition::new("address_blocks");
 
-pub const ALL_TABLES: [&dyn UntypedTable; 6] =
-    [&METADATA, &SEQUENCES, &BATCHES, &COMPACTED_BATCHES, &WITHDRAWN_BANS, &ADDRESS_BLOCKS];
+/// The totals of one period: compressed columns of up to 256 rows.
+pub const TREND_BLOCKS: TableDefinition<TrendKey, &[u8]> = TableDefinition::new("trend_blocks");
+/// The last known name of each AS in the trends.
+pub const AS_NAMES: TableDefinition<u32, &str> = TableDefinition::new("as_names");
+
+/// The hours of a step, the number of steps since 1970, and the block's last subject.
+pub type TrendKey = (u8, u32, u64);
+
+pub const ALL_TABLES: [&dyn UntypedTable; 8] = [
+    &METADATA,
+    &SEQUENCES,
+    &BATCHES,
+    &COMPACTED_BATCHES,
+    &WITHDRAWN_BANS,
+    &ADDRESS_BLOCKS,
+    &TREND_BLOCKS,
+    &AS_NAMES,
+];
 
 type RowVisitor<'a> = dyn FnMut([&[u8]; 2]) -> Result<()> + 'a;
 
 /// A table whose keys and values are handled as bytes.
 pub trait UntypedTable {
+    fn exists_in(&self, snapshot: &ReadTransaction) -> bool;
     fn create_table(&self, transaction: &WriteTransaction) -> Result<()>;
     fn visit_rows(&self, snapshot: &ReadTransaction, visit: &mut RowVisitor) -> Result<()>;
     fn insert_row(&self, transaction: &WriteTransaction, row: [&[u8]; 2]) -> Result<()>;
 }
 
 impl<K: Key + 'static, V: Value + 'static> UntypedTable for TableDefinition<'_, K, V> {
+    fn exists_in(&self, snapshot: &ReadTransaction) -> bool {
+        snapshot.open_table(*self).is_ok()
+    }
+
     fn create_table(&self, transaction: &WriteTransaction) -> Result<()> {
         Ok(transaction.open_table(*self).map(drop)?)
     }

@@ -27,6 +27,10 @@ pub struct GatewayArguments {
 }
 
 impl GatewayArguments {
+    pub fn read_config(&self) -> anyhow::Result<GatewayConfig> {
+        GatewayConfig::read_file(&self.config)
+    }
+
     /// Sends `body` as JSON, and returns the decoded response or the gateway's error.
     pub fn call_api<T: DeserializeOwned>(
         &self,
@@ -34,7 +38,7 @@ impl GatewayArguments {
         path: &str,
         body: Option<&impl Serialize>,
     ) -> anyhow::Result<T> {
-        let config = GatewayConfig::read_file(&self.config)?;
+        let config = self.read_config()?;
         Ok(send_request(&config, method, path, body)?.with_config().read_json()?)
     }
 }

@@ -5,6 +5,7 @@ mod allocator;
 mod backup;
 mod commands;
 mod gateway_client;
+mod report;
 mod result_file;
 
 use std::io::{IsTerminal, Write};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
-use sodalis_blocklist::{Blocklist, Evidence, StoredEntry};
+use sodalis_blocklist::{Blocklist, Enrichment, Evidence, StoredEntry};
 use sodalis_history::{EpochFindings, EpochUpdate, ListUpdate, Position, Update};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
@@ -25,6 +25,7 @@ struct LoadedEpoch {
     epoch: Epoch,
     /// `None` if nobody retains the findings.
     result: Option<Arc<EpochResult>>,
+    enrichment: Arc<Enrichment>,
     own_sources: Arc<[(IpNet, Evidence)]>,
     first_unexpired_epoch: Epoch,
 }
@@ -43,6 +44,7 @@ impl LoadedEpoch {
             Some(result) if result.status == Status::Published => EpochFindings::Published {
                 sources: &result.sources,
                 activity: &result.activity,
+                enrichment: &self.enrichment,
                 own_sources: &self.own_sources,
                 first_unexpired_epoch: self.first_unexpired_epoch,
             },
@@ -207,6 +209,7 @@ impl Frontend {
         LoadedEpoch {
             expected_epoch,
             epoch: entry.epoch,
+            enrichment: self.blocklist.get_policy().enrichment.clone(),
             own_sources: own_sources.map(|(prefix, evidence, _)| (prefix, evidence)).collect(),
             first_unexpired_epoch: self.blocklist.get_window_start(entry.epoch),
             result,

@@ -12,7 +12,7 @@ use sodalis_blocklist::{
     AllowlistEntry, BlocklistEntry, BlocklistSummary, Origin, OutputSettings, Protection,
     parse_prefix,
 };
-use sodalis_history::AddressHistory;
+use sodalis_history::{AddressHistory, Store};
 use sodalis_protocol::{Digest, Epoch, GroupId};
 use sodalis_sketch::{Findings, Kind, Source, Vector};
 use tokio::time::timeout;
@@ -102,16 +102,27 @@ pub async fn get_history(
     Path(text): Path<String>,
 ) -> ApiResult<Json<AddressHistory>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
-    let mut is_loaded = api.frontend.is_history_loaded.subscribe();
-    if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_ok() {
-        let _guard = api.lookup_lock.lock().await;
-        let history = read_history(&api.frontend, prefix).await?;
-        // A rebuild may have started since.
-        if *is_loaded.borrow() {
-            return Ok(Json(history));
+    AddressHistory::check_prefix(prefix).map_err(ApiError::from_invalid_request)?;
+    api.read_loaded_history(move |store| store.addresses.read_history(prefix)).await
+}
+
+impl Api {
+    /// Runs `read` once the address history and the trends have every result from before the start.
+    pub async fn read_loaded_history<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
+    ) -> ApiResult<Json<T>> {
+        let mut is_loaded = self.frontend.is_history_loaded.subscribe();
+        if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_ok() {
+            let (_guard, store) = (self.lookup_lock.lock().await, self.frontend.store.clone());
+            let output = self.frontend.gateway.host.run_blocking(move || read(&store)).await;
+            // A rebuild may have started since.
+            if *is_loaded.borrow() {
+                return output.map(Json).map_err(ApiError::from_unavailability);
+            }
         }
+        Err(ApiError::from_unavailability("the history is still being read from the ledger"))
     }
-    Err(ApiError::from_unavailability("the history is still being read from the ledger"))
 }
 
 pub async fn explain_prefix(

@@ -23,6 +23,7 @@ mod sources;
 mod status;
 mod streaming;
 mod submissions;
+mod trends;
 
 use std::sync::Arc;
 
@@ -122,6 +123,8 @@ pub async fn serve_api(
         .route("/v1/collectors/{name}", without_parameters(delete(collectors::remove_collector)))
         .route("/v1/snapshot", without_parameters(post(snapshot::create_snapshot)))
         .route("/v1/explain/{*prefix}", get(explain::explain_prefix))
+        .route("/v1/trends", get(trends::get_series))
+        .route("/v1/trends/top", get(trends::get_ranking))
         .route("/v1/history/{*prefix}", without_parameters(get(explain::get_history)))
         .layer(map_response_with_state(api.budget.clone(), budget::charge_response))
         // These handlers charge their responses themselves.

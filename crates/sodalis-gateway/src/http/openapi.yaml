@@ -202,6 +202,65 @@ paths:
                     submission: { $ref: "#/components/schemas/Submission" }
                     entry: { type: object }
         default: { $ref: "#/components/responses/error" }
+  /v1/trends:
+    get:
+      operationId: getTrend
+      summary: Hourly or daily totals of all sources, or of one port, service, vector or AS
+      parameters:
+        - { name: port, in: query, schema: { type: string }, example: tcp/23 }
+        - $ref: "#/components/parameters/service"
+        - $ref: "#/components/parameters/vector"
+        - $ref: "#/components/parameters/asn"
+        - $ref: "#/components/parameters/periodStart"
+        - $ref: "#/components/parameters/periodEnd"
+        - { name: step, in: query, description: By default `day` for over two weeks., schema: { enum: [hour, day] } }
+      responses:
+        "200":
+          description: One point for each hour or UTC day.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dimension, key, name, step, since, until, points]
+                properties:
+                  points:
+                    type: array
+                    items:
+                      allOf: [{ $ref: "#/components/schemas/Totals" }]
+                      required: [time, published_epochs]
+                      properties:
+                        time: { type: string, format: date-time }
+                        published_epochs: { type: integer, description: 0 if nothing is known about the period. }
+        default: { $ref: "#/components/responses/error" }
+  /v1/trends/top:
+    get:
+      operationId: rankTrends
+      summary: The largest ports, services, vectors or ASes of a period
+      parameters:
+        - { name: by, in: query, required: true, schema: { enum: [port, service, vector, asn] } }
+        - $ref: "#/components/parameters/periodStart"
+        - $ref: "#/components/parameters/periodEnd"
+        - { name: order, in: query, schema: { enum: [total, increase], default: total } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 20 } }
+      responses:
+        "200":
+          description: The rows, each with the totals of the equally long period before.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dimension, since, until, published_epochs, previous_published_epochs, rows]
+                properties:
+                  rows:
+                    type: array
+                    items:
+                      allOf: [{ $ref: "#/components/schemas/Totals" }]
+                      required: [key, name, previous]
+                      properties:
+                        key: { type: string }
+                        name: { type: [string, "null"], description: Of an AS; text from the database. }
+                        previous: { $ref: "#/components/schemas/Totals" }
+        default: { $ref: "#/components/responses/error" }
   /v1/blocklist:
     get:
       operationId: getBlocklist
@@ -511,6 +570,8 @@ components:
       description: An address, or a prefix up to an IPv4 /8 or an IPv6 /16.
       schema: { type: string }
       example: 203.0.113.7
+    periodStart: { name: since, in: query, description: "A time, a UTC date, Unix seconds or an age; by default 7 days before `until`.", schema: { type: string }, example: 30d }
+    periodEnd: { name: until, in: query, description: Like `since`; by default the present., schema: { type: string } }
     asn: { name: asn, in: query, description: Needs `enrichment.databases`., schema: { type: string }, example: AS64500 }
     country: { name: country, in: query, description: Needs `enrichment.databases`., schema: { type: string }, example: NL }
     tag: { name: tag, in: query, description: A name in `enrichment.tags`., schema: { type: string } }
@@ -676,6 +737,14 @@ components:
           description: The UDP source ports of the reflected floods in the unexpired results.
           type: array
           items: { type: integer }
+    Totals:
+      type: object
+      required: [epochs, releases, peak_sources, peak_packets_per_second]
+      properties:
+        epochs: { type: integer, description: The results that name the value. }
+        releases: { type: integer, description: Its sources summed over those results; 0 for a port. }
+        peak_sources: { type: integer }
+        peak_packets_per_second: { type: integer, description: Of a vector. }
     Origin:
       type: object
       description: From the member's own files. The fields are absent without an `[enrichment]` table.

@@ -2,11 +2,13 @@
 
 mod addresses;
 mod events;
+mod trends;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use jiff::Timestamp;
+use sodalis_blocklist::Enrichment;
 use sodalis_host::SystemDisk;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
@@ -16,10 +18,12 @@ use tempfile::TempDir;
 use crate::*;
 
 fn create_epoch_update(epoch: Epoch, sources: &[Source]) -> EpochUpdate<'_> {
-    static NO_ACTIVITY: std::sync::LazyLock<Activity> = std::sync::LazyLock::new(Activity::default);
+    static NO_ACTIVITY: LazyLock<Activity> = LazyLock::new(Activity::default);
+    static NO_ENRICHMENT: LazyLock<Enrichment> = LazyLock::new(Enrichment::default);
     let findings = EpochFindings::Published {
         sources,
         activity: &NO_ACTIVITY,
+        enrichment: &NO_ENRICHMENT,
         own_sources: &[],
         first_unexpired_epoch: epoch,
     };

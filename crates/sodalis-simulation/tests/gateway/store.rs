@@ -98,6 +98,7 @@ impl Process {
             let findings = EpochFindings::Published {
                 sources,
                 activity,
+                enrichment: &Default::default(),
                 own_sources: &[],
                 first_unexpired_epoch: epoch,
             };
@@ -128,6 +129,16 @@ impl Process {
     }
 
     fn check_against_model(&self, last_epoch: u64, consumer: &Consumer) {
+        let now = get_close_time(Epoch(last_epoch));
+        let series =
+            self.store.trends.read_series(Subject::ALL_SOURCES, Timestamp::MIN..now, None, now);
+        let totals = series.unwrap().points.pop().unwrap().totals;
+        let source_counts =
+            (FIRST_EPOCH..=last_epoch).map(|epoch| list_sources(epoch).len() as u64);
+        assert_eq!(
+            (totals.epochs, totals.releases),
+            (last_epoch + 1 - FIRST_EPOCH, source_counts.sum())
+        );
         for (index, host) in (0..HOST_COUNT).map(|index| (index, get_host(index))) {
             let list_releases =
                 |first| (first..=last_epoch).filter_map(|epoch| find_release(epoch, index));

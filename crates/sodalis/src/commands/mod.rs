@@ -12,6 +12,7 @@ mod gateway;
 mod group;
 mod keys;
 mod recovery;
+mod report;
 mod sample;
 mod status;
 mod verify;
@@ -30,6 +31,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Show why an address is or is not in a gateway's blocklist
     Explain(explain::Arguments),
+    /// Write an HTML report on the trends in a gateway's results
+    Report(report::Arguments),
     /// Change or list the addresses that a gateway never blocks or reports
     Allowlist(allowlist::Arguments),
     /// Run a member's gateway
@@ -77,6 +80,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Allowlist(arguments) => allowlist::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
+        Command::Report(arguments) => report::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),
         Command::Keys(arguments) => keys::run_command(arguments),

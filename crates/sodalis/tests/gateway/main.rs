@@ -32,4 +32,5 @@ mod results;
 mod routers;
 mod stored_formats;
 mod support;
+mod trends;
 mod webhook_retries;

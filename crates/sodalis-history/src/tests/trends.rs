@@ -1,0 +1,168 @@
+//! The totals against sums over the results.
+
+use std::time::Instant;
+
+use sodalis_blocklist::Asn;
+use sodalis_sketch::{Attributes, Flood, Kind, Port, Protocol, Service, Vector};
+
+use super::*;
+
+const EPOCHS_PER_HOUR: u64 = 360;
+/// The first of a UTC day.
+const FIRST_EPOCH: u64 = 20_800 * 24 * EPOCHS_PER_HOUR;
+
+fn open_store(directory: &TempDir) -> Store {
+    let disk = Arc::new(SystemDisk::open_directory(directory.path()).unwrap());
+    let store = Store::new(disk, Timing::default(), Duration::from_secs(7 * 86_400));
+    store.load_position().unwrap();
+    store
+}
+
+fn get_time(epoch: u64) -> Timestamp {
+    Timestamp::from_second(10 * epoch as i64).unwrap()
+}
+
+fn get_port(number: u16) -> Port {
+    Port { protocol: Protocol::Udp, number }
+}
+
+fn create_sources(count: u64, attributes: Attributes) -> Vec<Source> {
+    let get_prefix = |index| ipnet::IpNet::new_assert([11, 0, index as u8, 0].into(), 24);
+    (0..count).map(|index| Source::new(get_prefix(index), 3, attributes)).collect()
+}
+
+/// Adds `epoch`, unless the store has it.
+fn add_epoch(store: &Store, epoch: u64, sources: &[Source], activity: &Activity) {
+    let mut update = create_epoch_update(Epoch(epoch), sources);
+    update.expected_epoch = Epoch(0);
+    if let EpochFindings::Published { activity: field, .. } = &mut update.findings {
+        *field = activity;
+    }
+    store.index_epoch(0, &update).unwrap();
+}
+
+#[test]
+fn series_and_rankings_equal_the_sums_over_the_results_across_restarts() {
+    let directory = TempDir::new().unwrap();
+    let mut store = open_store(&directory);
+    // Three days, without the hours 30 to 39. The ports fill several blocks.
+    let epochs = (FIRST_EPOCH..FIRST_EPOCH + 72 * EPOCHS_PER_HOUR).step_by(97);
+    let epochs = Vec::from_iter(epochs.filter(|it| (it - FIRST_EPOCH) / EPOCHS_PER_HOUR / 10 != 3));
+    let list_ports = |epoch: u64| (0..900).filter(move |port| (epoch + port) % (port + 2) < 300);
+    let attributes = (Attributes::default().with_kind(Kind::Scan))
+        .with_services([Service::Telnet].into_iter().collect());
+    for index in 0..epochs.len() {
+        if index % 50 == 49 {
+            drop(store);
+            store = open_store(&directory);
+        }
+        for &epoch in &epochs[index.saturating_sub(10)..=index] {
+            let activity = Activity {
+                probed_ports: list_ports(epoch).map(|port| get_port(port as u16)).collect(),
+                floods: vec![Flood { vector: Vector::Ntp, min_packets_per_second: epoch % 1000 }],
+                ..Activity::default()
+            };
+            add_epoch(&store, epoch, &create_sources(epoch % 7, attributes), &activity);
+        }
+    }
+    let now = get_time(*epochs.last().unwrap());
+    let list_epochs = |times: std::ops::Range<Timestamp>| {
+        Vec::from_iter(epochs.iter().copied().filter(|&epoch| times.contains(&get_time(epoch))))
+    };
+    let count_port = |epochs: &[u64], port| {
+        epochs.iter().filter(|&&epoch| list_ports(epoch).any(|it| it == port)).count() as u64
+    };
+    for (step, hour_count) in [(Step::Hour, 1), (Step::Day, 24)] {
+        let read_points = |subject| {
+            let times = get_time(FIRST_EPOCH + 1)..Timestamp::MAX;
+            store.trends.read_series(subject, times, Some(step), now).unwrap().points
+        };
+        let subjects =
+            [Service::Telnet.into(), Vector::Ntp.into(), get_port(777).into(), Asn(1).into()];
+        let [telnet, ntp, port, unknown] = subjects.map(read_points);
+        assert_eq!(telnet.len() as i64, 72 / hour_count);
+        for (index, &Point { time, published_epochs, totals }) in telnet.iter().enumerate() {
+            let epochs = list_epochs(time..time + jiff::SignedDuration::from_hours(hour_count));
+            let counts = epochs.iter().map(|epoch| epoch % 7).filter(|&count| count > 0);
+            let expected = Totals {
+                epochs: counts.clone().count() as u64,
+                releases: counts.clone().sum(),
+                peak_sources: counts.max().unwrap_or(0),
+                peak_packets_per_second: 0,
+            };
+            assert_eq!((published_epochs, totals), (epochs.len() as u64, expected), "{time}");
+            let peak_rate = epochs.iter().map(|epoch| epoch % 1000).max().unwrap_or(0);
+            assert_eq!(ntp[index].totals.peak_packets_per_second, peak_rate, "{time}");
+            assert_eq!(port[index].totals.epochs, count_port(&epochs, 777), "{time}");
+            assert_eq!(unknown[index].published_epochs, 0, "there is no database");
+        }
+    }
+    // The period has single hours and a whole day.
+    let [start, middle, end] =
+        [18, 45, 72].map(|hour| get_time(FIRST_EPOCH + hour * EPOCHS_PER_HOUR));
+    let (current, previous) = (list_epochs(middle..end), list_epochs(start..middle));
+    for order in [RankingOrder::Total, RankingOrder::Increase] {
+        let ranking =
+            store.trends.read_ranking(Dimension::Port, middle..end, order, 1000, now).unwrap();
+        assert_eq!(ranking.published_epochs, current.len() as u64);
+        assert_eq!(ranking.previous_published_epochs, previous.len() as u64);
+        assert_eq!(ranking.rows.len(), 900);
+        let scores = ranking.rows.iter().map(|row| {
+            let port = row.key.parse::<Port>().unwrap().number.into();
+            let expected = [count_port(&current, port), count_port(&previous, port)];
+            assert_eq!([row.totals.epochs, row.previous.epochs], expected, "{}", row.key);
+            let baseline = if order == RankingOrder::Total { 0 } else { expected[1] };
+            (baseline * current.len() as u64) as i64 - (expected[0] * previous.len() as u64) as i64
+        });
+        assert!(scores.is_sorted(), "{order:?}");
+    }
+}
+
+#[test]
+fn totals_outlast_the_results_and_are_deleted_after_400_days() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    let get_epoch = |day: u64| FIRST_EPOCH + day * 24 * EPOCHS_PER_HOUR;
+    for day in [0, 1, 401, 402] {
+        add_epoch(&store, get_epoch(day), &[], &Activity::default());
+    }
+    for step in [Step::Hour, Step::Day] {
+        let (times, now) = (get_time(get_epoch(0))..Timestamp::MAX, get_time(get_epoch(400)));
+        let series =
+            store.trends.read_series(Subject::ALL_SOURCES, times, Some(step), now).unwrap();
+        let known_points = series.points.iter().filter(|point| point.published_epochs > 0);
+        assert_eq!(Vec::from_iter(known_points.map(|point| point.time)), [get_time(get_epoch(1))]);
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_trends_of_13_months() {
+    let port_count = std::env::var("PORT_COUNT").map_or(10_000, |text| text.parse().unwrap());
+    let directory = TempDir::new().unwrap();
+    let (store, mut random) = (open_store(&directory), 1_u64);
+    let end_epoch = FIRST_EPOCH + 397 * 24 * EPOCHS_PER_HOUR;
+    // Four epochs an hour, each with a random half of the ports.
+    for epoch in (FIRST_EPOCH..end_epoch).step_by(90) {
+        let ports = (0..port_count).filter(|_| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            random >> 63 == 1
+        });
+        let activity =
+            Activity { probed_ports: ports.map(get_port).collect(), ..Default::default() };
+        add_epoch(&store, epoch, &[], &activity);
+    }
+    drop(store);
+    let file_bytes = directory.path().join(Store::FILE_NAME).metadata().unwrap().len();
+    let (start, store) = (Instant::now(), open_store(&directory));
+    println!("{port_count} ports: {file_bytes} bytes, opened in {:?}", start.elapsed());
+    let (times, now) = (get_time(FIRST_EPOCH)..Timestamp::MAX, get_time(end_epoch));
+    for step in [Step::Hour, Step::Day] {
+        let (start, subject) = (Instant::now(), get_port(port_count / 2).into());
+        let series = store.trends.read_series(subject, times.clone(), Some(step), now).unwrap();
+        println!("series of {} points: {:?}", series.points.len(), start.elapsed());
+    }
+    let start = Instant::now();
+    store.trends.read_ranking(Dimension::Port, times, RankingOrder::Increase, 20, now).unwrap();
+    println!("ranking: {:?}", start.elapsed());
+}
