@@ -7,11 +7,12 @@ use axum::extract::{Query, State};
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use sodalis_blocklist::Asn;
-use sodalis_history::{Dimension, Ranking, RankingOrder, Series, Step, Subject};
+use sodalis_history::{Dimension, Ranking, RankingOrder, Series, Step, Subject, Trends};
 use sodalis_sketch::{Port, Service, Vector};
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
+use super::explain::use_history;
 use super::search::parse_time_parameter;
 
 const DEFAULT_PERIOD: SignedDuration = SignedDuration::from_hours(7 * 24);
@@ -58,6 +59,18 @@ fn parse_period(
     Ok((since..until, now))
 }
 
+async fn read_trends<T: Send + 'static>(
+    api: &Api,
+    read: impl FnOnce(&Trends) -> anyhow::Result<T> + Send + 'static,
+) -> ApiResult<Json<T>> {
+    let (host, store) = (&api.frontend.gateway.host, api.frontend.store.clone());
+    let read_store = async {
+        let output = host.run_blocking(move || read(&store.trends)).await;
+        output.map(Json).map_err(ApiError::from_unavailability)
+    };
+    use_history(api, read_store).await
+}
+
 pub async fn get_series(
     State(api): State<Api>,
     Query(query): Query<SeriesQuery>,
@@ -76,7 +89,7 @@ pub async fn get_series(
         return Err(ApiError::from_invalid_request(cause));
     }
     let (times, now) = parse_period(&api, since, until)?;
-    api.read_loaded_history(move |store| store.trends.read_series(subject, times, step, now)).await
+    read_trends(&api, move |trends| trends.read_series(subject, times, step, now)).await
 }
 
 pub async fn get_ranking(
@@ -89,6 +102,5 @@ pub async fn get_ranking(
         return Err(ApiError::from_invalid_request(cause));
     }
     let (times, now) = parse_period(&api, since, until)?;
-    api.read_loaded_history(move |store| store.trends.read_ranking(by, times, order, limit, now))
-        .await
+    read_trends(&api, move |trends| trends.read_ranking(by, times, order, limit, now)).await
 }

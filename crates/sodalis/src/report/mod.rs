@@ -73,7 +73,7 @@ impl Row<'_> {
         match self.compute_means() {
             _ if self.is_new() => "new".to_owned(),
             (_, None | Some(0.0)) => "–".to_owned(),
-            (mean, Some(previous)) if mean >= 10.0 * previous => {
+            (mean, Some(previous)) if mean >= 3.0 * previous => {
                 format!("× {}", format_number(mean / previous))
             }
             (mean, Some(previous)) => {
@@ -117,14 +117,14 @@ impl Row<'_> {
         let label = format!("<b>{}</b>", self.render_label());
         let change = format!("from {previous} to {mean}");
         let sentence = match self.ranking.dimension {
-            Dimension::Service => format!("Scanners of {label} rose {change} in a mean epoch."),
+            Dimension::Service => format!("Scanners of {label} rose {change} on average."),
             Dimension::Vector if self.values.totals.releases == 0 => {
                 format!("Floods of the vector {label} appeared, without a named source.")
             }
             Dimension::Vector => {
-                format!("Sources of {label} floods rose {change} in a mean epoch.")
+                format!("Sources of {label} floods rose {change} on average.")
             }
-            Dimension::Asn => format!("Sources in {label} rose {change} in a mean epoch."),
+            Dimension::Asn => format!("Sources in {label} rose {change} on average."),
             Dimension::Port => format!("Probes of {label} rose {change} of the epochs."),
         };
         format!("<li>{sentence}\n")
@@ -190,7 +190,7 @@ impl Report {
 {style}</style>
 <h1>Sodalis report of {member}</h1>
 <p class="note">{since} to {until} UTC</p>
-<p>The consortium published {epoch_count} results in this period, each for one epoch. A result named {mean} sources on average,
+<p>The gateway has {epoch_count} results from this period, each for one epoch. A result named {mean} sources on average,
 and {peak} at most. A source is an IPv4 /24 or IPv6 /48 that scanned or flooded several members.</p>
 <h2>What changed</h2>
 {changes}

@@ -97,7 +97,7 @@ fn report_shows_the_changes_in_a_browser_with_names_as_text() {
     let arguments = options.split(' ').map(|argument| argument.replace('\t', " "));
     let page = capture_output(Command::new("timeout").args(arguments)).unwrap();
     for expected in [
-        "Scanners of <b>telnet</b> rose from 2 to 4 in a mean epoch.",
+        "Scanners of <b>telnet</b> rose from 2 to 4 on average.",
         "<td>ntp</td><td>1</td><td>1</td><td>≥ 1,000,000</td><td>0</td><td class=\"rise\">new</td>",
         "<td>tcp/23</td><td>50%</td><td>100%</td><td class=\"\">-50%</td>",
         "AS64501 <bdi>=cmd|\"A\", &lt;script&gt;alert(1)&lt;/script&gt; /system reboot</bdi>",
