@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
-use sodalis_host::{get_compute_thread_count, wait_for_termination};
+use sodalis_host::{ReloadSignal, get_compute_thread_count, wait_for_termination};
 use sodalis_ledger::{FOUNDING_MARKER_FILE, Participant, read_founding_deadline};
 use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::ServerLimits;
@@ -21,6 +21,7 @@ const MAX_PREFAULTED_HEAP_MIB: usize = 1024;
 
 /// Calls `prefault_heap` once, with the MiB that the first epoch is expected to need.
 pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::Result<()> {
+    let reload_signal = ReloadSignal::install_handler()?;
     let party = Party::Group(config.group);
     let participant = Participant::open_for_party(
         &party,
@@ -76,7 +77,15 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
         terminated = terminate => terminated,
         Err(error) = participant.check_certificate() => Err(error),
         never = participant.transport.serve_router(listener, router, ServerLimits::default()) => match never {},
+        never = ignore_reloads(reload_signal) => match never {},
         never = participant.follow_changes() => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
+    }
+}
+
+async fn ignore_reloads(mut signal: ReloadSignal) -> std::convert::Infallible {
+    loop {
+        signal.wait_for_request().await;
+        tracing::warn!("SIGHUP has no effect: a node reads its own configuration only at a start");
     }
 }

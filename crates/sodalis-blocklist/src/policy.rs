@@ -152,15 +152,24 @@ impl Selections {
         let is_same = |other: &Selection| other.policy == *policy && other.range == range;
         let current = self.0.lock().iter().find(|it| is_same(it)).map(|it| it.prefixes.clone());
         let selected = policy.select_after(blocklist, candidates, &current.unwrap_or_default());
-        let prefixes = selected.list_prefixes().collect();
+        self.record_selection(policy, range, selected.list_prefixes().collect());
+        Arc::new(selected)
+    }
+
+    /// Makes `prefixes`, which are in ascending order, win the next ties of `policy` in `range`.
+    pub fn record_selection(
+        &self,
+        policy: &OutputPolicy,
+        range: Option<IpNet>,
+        prefixes: Arc<[IpNet]>,
+    ) {
         let (mut selections, mut prefix_count) = (self.0.lock(), 0);
-        selections.retain(|other| !is_same(other));
+        selections.retain(|other| other.policy != *policy || other.range != range);
         selections.push_front(Selection { policy: policy.clone(), range, prefixes });
         selections.truncate(MAX_SELECTION_COUNT);
         selections.retain(|selection| {
             prefix_count += selection.prefixes.len();
             prefix_count <= MAX_SELECTED_PREFIX_COUNT
         });
-        Arc::new(selected)
     }
 }

@@ -91,6 +91,12 @@ impl OutputSettings {
         self.format == Format::Nftables && !self.command.is_empty()
     }
 
+    /// Returns whether the two differ at most in their `policy`.
+    pub fn has_same_loader(&self, other: &Self) -> bool {
+        (self.format, &self.path, &self.command, self.max_script_entries)
+            == (other.format, &other.path, &other.command, other.max_script_entries)
+    }
+
     /// Returns `policy`, limited to the actions that `format` can express.
     pub fn resolve_policy(&self) -> anyhow::Result<OutputPolicy> {
         let mut policy = self.policy.clone();
@@ -99,6 +105,12 @@ impl OutputSettings {
 }
 
 impl BlocklistSettings {
+    /// Returns whether the [`crate::Listings`] that were built with `self` also serve `other`.
+    pub fn has_same_listings(&self, other: &Self) -> bool {
+        (self.include_prefixes, self.expiry_seconds, self.min_members)
+            == (other.include_prefixes, other.expiry_seconds, other.min_members)
+    }
+
     pub fn validate_fields(&self) -> anyhow::Result<()> {
         let Self { expiry_seconds, max_entries, .. } = self;
         ensure!(

@@ -36,6 +36,13 @@ pub struct BlocklistEntry {
 }
 
 impl BlocklistEntry {
+    /// Origins are interned, so their addresses are compared and their texts are not read.
+    fn has_same_content(&self, other: &Self) -> bool {
+        let strip_fields = |entry: &Self| Self { modified_second: 0, origin: None, ..*entry };
+        self.origin.map(std::ptr::from_ref) == other.origin.map(std::ptr::from_ref)
+            && strip_fields(self) == strip_fields(other)
+    }
+
     pub(crate) fn to_listing(self) -> Listing {
         let Self { prefix, first_epoch, last_epoch, evidence, .. } = self;
         Listing { prefix, first_epoch, last_epoch, evidence }
@@ -179,10 +186,7 @@ impl Blocklist {
             join_sorted(&previous.entries, &mut self.entries, |old| old.prefix, |new| new.prefix)
         {
             match pair {
-                (Some(old), Some(new))
-                    if *old
-                        == (BlocklistEntry { modified_second: old.modified_second, ..*new }) =>
-                {
+                (Some(old), Some(new)) if old.has_same_content(new) => {
                     new.modified_second = old.modified_second;
                 }
                 (_, Some(new)) => (new.modified_second, is_modified) = (second, true),

@@ -98,6 +98,16 @@ impl Default for CollectorSettings {
 }
 
 impl CollectorSettings {
+    /// The keys that [`Self::merge_reloaded`] takes.
+    pub const RELOADABLE_KEYS: [&str; 2] = ["collector.exporters", "collector.forward"];
+
+    /// Returns the settings of listeners that were started with `self`, after a reload of `new`.
+    pub fn merge_reloaded(&self, new: &Self) -> anyhow::Result<Self> {
+        let (exporters, forward) = (new.exporters.clone(), new.forward.clone());
+        let merged = Self { exporters, forward, ..self.clone() };
+        new.validate_fields().and_then(|()| merged.validate_fields()).map(|()| merged)
+    }
+
     pub(super) fn get_receive_buffer_bytes(&self) -> usize {
         usize::from(self.receive_buffer_mib) << 20
     }

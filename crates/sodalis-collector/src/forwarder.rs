@@ -13,7 +13,7 @@ const MAX_SOCKETS: u64 = 4096;
 const DESCRIPTOR_DIVISOR: u64 = 4;
 
 pub(super) struct Forwarder {
-    targets: Vec<ForwardSettings>,
+    pub targets: Vec<ForwardSettings>,
     /// Keyed by source and by whether the destination is IPv6. Each exporter is forwarded from its
     /// own port, so that the destination can keep their templates apart. The number is `use_count`
     /// at the socket's last use.

@@ -65,6 +65,7 @@ use self::template_file::TemplateFile;
 /// The running listeners. Dropping it stops them.
 pub struct Collector {
     addresses: Vec<SocketAddr>,
+    reloaded_settings: watch::Sender<CollectorSettings>,
     /// A listener thread exits when the task that receives its snapshots ends.
     supervisors: JoinSet<()>,
     threads: Vec<JoinHandle<()>>,
@@ -80,6 +81,7 @@ impl Collector {
         settings.validate_fields()?;
         let (mut addresses, mut threads) = (Vec::new(), Vec::new());
         let mut supervisors = JoinSet::new();
+        let reloaded_settings = watch::Sender::new(settings.clone());
         for &address in &settings.listen {
             let socket = FlowSocket::bind_address(address, settings.get_receive_buffer_bytes())
                 .with_context(|| format!("cannot listen for flows on UDP {address}"))?;
@@ -105,11 +107,22 @@ impl Collector {
             let system = Box::new(socket.create_drop_counter());
             let start = ListenerStart { buffer_bytes: socket.receive_buffer_bytes, has_templates };
             let counter = EpochCounter::new(socket.address, sink.clone(), system, start);
-            let listener = Listener::new(decoder, forwarder, counter, snapshots);
+            let listener = Listener::new(
+                decoder,
+                forwarder,
+                counter,
+                reloaded_settings.subscribe(),
+                snapshots,
+            );
             let thread = std::thread::Builder::new().name("listener".into());
             threads.push(thread.spawn(move || listener.receive_datagrams(socket))?);
         }
-        Ok(Self { addresses, supervisors, threads })
+        Ok(Self { addresses, reloaded_settings, supervisors, threads })
+    }
+
+    /// Applies the result of [`CollectorSettings::merge_reloaded`] from the next datagram on.
+    pub fn replace_settings(&self, settings: CollectorSettings) {
+        self.reloaded_settings.send_replace(settings);
     }
 
     /// Returns once the listeners have passed their last counts to the sink.

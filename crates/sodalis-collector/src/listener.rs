@@ -9,11 +9,11 @@ use sodalis_flow::{
 };
 use tokio::sync::watch;
 
-use super::Assignment;
 use super::epoch_counter::{DecodedRecords, EpochCounter};
 use super::forwarder::Forwarder;
 use super::receive_call::Message;
 use super::socket::{FlowSocket, RECEIVE_TIMEOUT, ReceiveBuffers};
+use super::{Assignment, CollectorSettings};
 
 /// Decoded records are classified while they are still in the first-level cache.
 const CLASSIFY_RECORD_COUNT: usize = 128;
@@ -50,6 +50,7 @@ pub(super) struct Listener {
     forwarder: Forwarder,
     records: DecodedRecords,
     counter: EpochCounter,
+    settings: watch::Receiver<CollectorSettings>,
     snapshots: watch::Sender<Snapshot>,
 }
 
@@ -58,6 +59,7 @@ impl Listener {
         decoder: Decoder,
         forwarder: Forwarder,
         counter: EpochCounter,
+        settings: watch::Receiver<CollectorSettings>,
         snapshots: watch::Sender<Snapshot>,
     ) -> Self {
         Self {
@@ -66,6 +68,7 @@ impl Listener {
             forwarder,
             records: DecodedRecords::default(),
             counter,
+            settings,
             snapshots,
         }
     }
@@ -92,6 +95,7 @@ impl Listener {
             };
             self.counter.start_batch();
             self.update_address_space();
+            self.update_settings();
             self.count_datagrams(&buffers);
             self.counter.finish_batch(is_drained.then_some(start), &mut self.decoder);
             if last_snapshot.elapsed() >= SNAPSHOT_INTERVAL {
@@ -107,6 +111,15 @@ impl Listener {
             }
         }
         self.counter.flush_counts();
+    }
+
+    fn update_settings(&mut self) {
+        if self.settings.has_changed().unwrap_or(false) {
+            let CollectorSettings { exporters, forward, .. } =
+                self.settings.borrow_and_update().clone();
+            self.decoder.replace_exporters(exporters);
+            self.forwarder.targets = forward;
+        }
     }
 
     fn update_address_space(&mut self) {

@@ -1,19 +1,25 @@
 //! A collector as its own process.
 
+use std::convert::Infallible;
+use std::path::Path;
+
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
-use sodalis_host::SystemHost;
+use sodalis_host::{ReloadSignal, SystemHost, list_changed_keys, log_reload};
 use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
 
 use super::{
-    ApprovalFollower, Collector, CollectorConfig, Uplink, VersionFollower, register_health_metrics,
+    ApprovalFollower, Collector, CollectorConfig, CollectorSettings, Uplink, VersionFollower,
+    register_health_metrics,
 };
 
 /// Runs a collector. Returns only on an error.
-pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
+pub async fn run_collector(config_path: &Path) -> anyhow::Result<()> {
+    let reload_signal = ReloadSignal::install_handler()?;
+    let config = CollectorConfig::read_file(config_path)?;
     let host = SystemHost::open_directory(&config.data_directory)?;
     let versions = VersionFollower::open_on_host(host.clone(), config.consortium.clone())?;
     let consortium = versions.watch_consortium();
@@ -60,12 +66,34 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     });
 
     tracing::info!(%party, listen = ?collector.get_addresses(), "collector started");
-    let (client, gateway) = (Client::new(transport), Peer { party, address: config.gateway });
+    let (client, gateway) =
+        (Client::new(transport), Peer { party, address: config.gateway.clone() });
     tokio::select! {
         replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
+        never = follow_reloads(reload_signal, config_path, &config, &collector) => match never {},
         never = versions.follow_files() => match never {},
         never = approvals.follow_files(host, drop) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
+    }
+}
+
+async fn follow_reloads(
+    mut signal: ReloadSignal,
+    path: &Path,
+    start_config: &CollectorConfig,
+    collector: &Collector,
+) -> Infallible {
+    let reload_config = async || {
+        let path = path.to_owned();
+        let config =
+            tokio::task::spawn_blocking(move || CollectorConfig::read_file(&path)).await??;
+        let keys = list_changed_keys(start_config, &config, &CollectorSettings::RELOADABLE_KEYS)?;
+        collector.replace_settings(start_config.collector.merge_reloaded(&config.collector)?);
+        anyhow::Ok(keys)
+    };
+    loop {
+        signal.wait_for_request().await;
+        log_reload(reload_config().await.as_deref());
     }
 }

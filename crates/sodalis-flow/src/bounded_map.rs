@@ -58,7 +58,7 @@ impl<K: Hash + Eq, V> BoundedMap<K, V> {
         self.entries.swap_remove(key);
     }
 
-    pub fn retain_entries(&mut self, predicate: impl Fn(&K, &V) -> bool) {
+    pub fn retain_entries(&mut self, predicate: impl Fn(&K, &mut V) -> bool) {
         self.entries.retain(|key, (_, value)| predicate(key, value));
     }
 

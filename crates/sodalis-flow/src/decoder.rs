@@ -85,6 +85,16 @@ impl From<IpAddr> for AddressKey {
     }
 }
 
+impl From<AddressKey> for IpAddr {
+    fn from(AddressKey { is_ipv6, words }: AddressKey) -> Self {
+        match is_ipv6 {
+            true => std::net::Ipv6Addr::from_bits(u128::from(words.0) << 64 | u128::from(words.1))
+                .into(),
+            false => std::net::Ipv4Addr::from_bits(words.1 as u32).into(),
+        }
+    }
+}
+
 struct ExporterTable {
     policy: ExporterPolicy,
     is_file: bool,
@@ -161,6 +171,16 @@ impl Decoder {
 
     /// Also accepts unlisted exporters. Templates do not expire, because a capture may have been
     /// assembled from parts that were recorded at different times.
+    /// Replaces the accepted exporters. Those that remain keep their templates and counters.
+    pub fn replace_exporters(&mut self, settings: Vec<crate::ExporterSettings>) {
+        let ExporterTable { policy, exporters, .. } = &mut self.table;
+        policy.replace_exporters(settings);
+        exporters.retain_entries(|&(address, source), exporter| {
+            let settings = policy.find_settings(source.into(), address.into());
+            settings.map(|settings| exporter.settings = settings).is_some()
+        });
+    }
+
     pub(crate) fn create_for_file(policy: ExporterPolicy, format: FileFormat) -> Self {
         let mut decoder = Self::new(policy.accept_unlisted());
         decoder.table.is_file = true;

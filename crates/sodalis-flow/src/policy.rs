@@ -153,6 +153,10 @@ impl ExporterPolicy {
         Self { address_space: Some(AddressSpace::new(prefixes)), ..self }
     }
 
+    pub(crate) fn replace_exporters(&mut self, exporters: Vec<ExporterSettings>) {
+        self.exporters = Self::new(exporters).exporters;
+    }
+
     pub(crate) fn accept_unlisted(self) -> Self {
         Self { accepts_unlisted: true, ..self }
     }

@@ -28,6 +28,9 @@ pub const DEFAULT_COMPUTE_NICENESS: u8 = 5;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
+    /// The file from which it was read.
+    #[serde(skip)]
+    pub path: PathBuf,
     /// The member's name in the consortium.
     pub member: Name,
     /// The path of `consortium.toml`.
@@ -95,6 +98,7 @@ fn get_default_upload_rate() -> NonZeroU32 {
 impl GatewayConfig {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = sodalis_host::read_settings_file(path)?;
+        config.path = path.to_owned();
         config.validate_settings().with_context(|| format!("invalid {}", path.display()))?;
         let output_paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];
@@ -132,6 +136,19 @@ impl GatewayConfig {
             "retention is {retention}, expected at least blocklist.expiry_seconds = \
              {expiry_seconds}, because a restart rebuilds the blocklist from the stored results"
         );
+        Ok(())
+    }
+
+    /// Fails if the file of an output cannot be created.
+    pub fn check_output_paths(&self) -> anyhow::Result<()> {
+        for path in self.blocklist.outputs.iter().map(|output| &output.path) {
+            let name = path.display();
+            ensure!(!path.is_dir(), "the blocklist output {name} is a directory");
+            ensure!(
+                std::path::absolute(path)?.parent().is_some_and(Path::is_dir),
+                "the directory of the blocklist output {name} does not exist"
+            );
+        }
         Ok(())
     }
 

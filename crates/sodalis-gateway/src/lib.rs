@@ -48,14 +48,16 @@ use tokio::sync::watch;
 pub use abstention::AbstentionCause;
 pub use clock::SharedClock;
 pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
-pub use frontend::{Frontend, PreparedReceivers, WebhookSettings};
+pub use frontend::{Frontend, PreparedReceivers, ReloadStatus, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
 use health::ResultHealth;
 use metrics::Metrics;
 pub use outbox::Alarm;
 use outbox::Outbox;
-pub use process::{create_gateway_runtime, run_gateway, start_embedded_collector};
+pub use process::{
+    RESTART_EXIT_STATUS, create_gateway_runtime, run_gateway, start_embedded_collector,
+};
 pub use results::EpochSummary;
 use results::ResultSlot;
 pub use scheduler::{ReportSource, SubmissionSettings};

@@ -1,13 +1,17 @@
 //! Runs a gateway as a process: opens its files and sockets, and serves until a signal.
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
 use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_collector::{ApprovalFollower, Collector, CollectorSettings};
-use sodalis_host::{Host, shorten_time_slice, start_compute_threads, wait_for_termination};
+use sodalis_host::{
+    Host, ReloadSignal, Termination, shorten_time_slice, start_compute_threads,
+    wait_for_termination,
+};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
@@ -19,6 +23,10 @@ use tokio::sync::watch;
 use super::http::{ApiTokens, serve_api};
 use super::watchdog::notify_watchdog;
 use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
+
+/// Tells the supervisor to leave the outputs alone, because the next process continues them. It is
+/// `EX_TEMPFAIL` of `sysexits.h`.
+pub const RESTART_EXIT_STATUS: u8 = 75;
 
 #[async_trait::async_trait]
 impl ReportSource for Intake {
@@ -37,7 +45,10 @@ pub fn create_gateway_runtime() -> std::io::Result<Runtime> {
     Builder::new_multi_thread().enable_all().on_thread_start(prepare_thread).build()
 }
 
-pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
+/// Returns [`Termination::Restart`] only if the next process can continue every output that has entries.
+pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
+    let reload_signal = ReloadSignal::install_handler()?;
+    let config = GatewayConfig::read_file(config_path)?;
     start_compute_threads(config.compute_niceness).context("cannot apply compute_niceness")?;
     let party = Party::Member(config.member.clone());
     let participant = Participant::open_for_party(
@@ -118,14 +129,14 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         }
     };
     tracing::info!("the gateway of {} serves http://{}", config.member, config.http_listen);
-    tokio::select! {
+    let mut termination = tokio::select! {
         terminated = wait_for_termination() => terminated?,
         never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
         never = check_new_versions(&config, participant.watch_consortium()) => match never {},
         never = approvals.follow_files(participant.host.clone(), |it| gateway.set_approvals(it)) => match never {},
         never = serve_collectors => match never {},
         never = participant.follow_changes() => match never {},
-        served = serve_api(http_listener, frontend.clone(), monitoring, token) => served?,
+        served = serve_api(http_listener, frontend.clone(), monitoring, token) => served.map(|()| Termination::Stop)?,
         never = gateway.renew_heap_reserve() => match never {},
         never = gateway.monitor_health(&intake) => match never {},
         never = gateway.check_collector_list(&intake) => match never {},
@@ -134,7 +145,8 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         never = gateway.save_count_baselines_periodically() => match never {},
         never = frontend.clone().run_tasks() => match never {},
         never = notify_watchdog(&frontend.blocklist) => match never {},
-    }
+        never = follow_reloads(reload_signal, &frontend, collector.as_ref()) => match never {},
+    };
     if let Err(error) = gateway.retry_outbox_changes().await {
         tracing::error!(%error, "the receipts that are in memory only are lost");
     }
@@ -143,7 +155,31 @@ pub async fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     }
     intake.save_final_window().await;
     gateway.save_count_baselines().await;
-    Ok(())
+    if termination == Termination::Restart
+        && let Err(error) = frontend.prepare_restart().await
+    {
+        tracing::error!("the outputs cannot keep their entries through the restart: {error:#}");
+        termination = Termination::Stop;
+    }
+    Ok(termination)
+}
+
+/// Reloads at each SIGHUP, and gives the settings of every reload to the embedded `collector`.
+async fn follow_reloads(
+    mut signal: ReloadSignal,
+    frontend: &Arc<Frontend>,
+    collector: Option<&Collector>,
+) -> Infallible {
+    let mut settings = frontend.watch_collector_settings();
+    loop {
+        if let Some((collector, settings)) = collector.zip(settings.borrow_and_update().clone()) {
+            collector.replace_settings(settings);
+        }
+        tokio::select! {
+            () = signal.wait_for_request() => drop(frontend.reload_config().await),
+            _ = settings.changed() => {}
+        }
+    }
 }
 
 /// Starts the listeners from a compute thread, whose priority they inherit. With a higher one,

@@ -29,7 +29,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use sodalis_detect::{Counts, EpochReport, Evidence, MemberPolicy, MemberSettings, SettingsError};
+use sodalis_detect::{Counts, EpochReport, Evidence, MemberSettings, SettingsError};
 use sodalis_host::Host;
 use sodalis_net::Router;
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
@@ -280,10 +280,18 @@ impl Intake {
         }
     }
 
-    /// Replaces the member's thresholds and allowlist, from the open epoch on.
-    pub fn update_policy(&self, policy: MemberPolicy) -> Result<(), SettingsError> {
-        let updated = MemberSettings { detection: policy, ..self.shared.member.borrow().clone() };
+    /// Replaces the member's address space, thresholds and allowlist, from the open epoch on.
+    pub fn update_member(&self, updated: MemberSettings) -> Result<(), SettingsError> {
         updated.validate_own_fields()?;
+        let mut assignment = self.shared.assignment.lock();
+        if assignment.address_space != updated.address_space
+            || assignment.unused_space != updated.unused_space
+        {
+            let MemberSettings { address_space, unused_space, .. } = updated.clone();
+            let (version, old) = (assignment.version + 1, Assignment::clone(&assignment));
+            *assignment = Arc::new(Assignment { version, address_space, unused_space, ..old });
+        }
+        drop(assignment);
         self.shared.member.send_if_modified(|member| std::mem::replace(member, updated) != *member);
         Ok(())
     }

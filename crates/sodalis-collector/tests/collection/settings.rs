@@ -45,7 +45,11 @@ async fn raised_threshold_of_the_consortium_disables_no_allowlist() {
     add_version(&gateway, FIRST_EPOCH + 1, |detection| detection.scan_min_probes = 10);
     let allowlist = vec!["45.8.1.1/32".parse().unwrap()];
     let policy = MemberPolicy { scan_min_probes: Some(8), allowlist, ..MemberPolicy::default() };
-    gateway.intake.update_policy(policy).unwrap();
+    let member = sodalis_detect::MemberSettings {
+        detection: policy,
+        ..crate::support::get_member_settings()
+    };
+    gateway.intake.update_member(member).unwrap();
     for index in 0..2 {
         let prefixes = run_epoch(&gateway, FIRST_EPOCH + index, &["45.8.1.1", "45.9.1.1"]).await;
         assert_eq!(prefixes, ["45.9.1.0/24"], "index={index}");

@@ -37,7 +37,7 @@ pub async fn wait_until(condition: &str, mut is_met: impl FnMut() -> bool) {
     assert!(result.is_ok(), "timed out waiting until {condition}");
 }
 
-fn get_member_settings() -> MemberSettings {
+pub fn get_member_settings() -> MemberSettings {
     MemberSettings {
         address_space: vec!["10.0.0.0/16".parse().unwrap()],
         unused_space: vec!["10.0.128.0/17".parse().unwrap()],

@@ -8,6 +8,7 @@ use sodalis_detect::MemberSettings;
 
 use crate::GatewayConfig;
 
+#[derive(Default)]
 pub struct Policy {
     pub settings: BlocklistSettings,
     pub enrichment: Arc<Enrichment>,

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
-use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -24,6 +23,7 @@ use tokio::time::Instant;
 
 use super::allowlist::{Allowlist, AllowlistError};
 use super::impact::ImpactMeter;
+use super::outputs::OutputMonitor;
 use super::resumption::Resumption;
 use super::versions::{BlocklistVersion, BlocklistVersions, Readiness};
 use super::{OutputHealth, Policy};
@@ -38,7 +38,8 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct BlocklistService {
     pub(super) gateway: Arc<Gateway>,
     pub(super) intake: Intake,
-    policy: watch::Sender<Arc<Policy>>,
+    /// That of the last start or reload. The list follows it after a delay.
+    next_policy: watch::Sender<Arc<Policy>>,
     pub selections: Arc<Selections>,
     allowlist: Allowlist,
     expiry_checked: Notify,
@@ -47,10 +48,7 @@ pub struct BlocklistService {
     current: watch::Sender<Option<BlocklistVersion>>,
     /// From then on, every entry that an earlier process wrote to an output has expired.
     load_deadline: Instant,
-    pub(super) output_health: parking_lot::Mutex<Vec<OutputHealth>>,
-    pub(super) failed_update_count: Counter,
-    /// By an output's position in the configuration.
-    pub(super) failing_output_gauges: Family<[(&'static str, usize); 1], Gauge>,
+    pub(super) outputs: OutputMonitor,
     pub(super) impact: ImpactMeter,
     entry_gauge: Gauge,
     action_gauges: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -61,8 +59,10 @@ pub struct BlocklistService {
 #[derive(Default)]
 struct State {
     listings: Listings,
-    /// The policy from which the current list follows.
-    applied_policy: Option<Arc<Policy>>,
+    policy: Arc<Policy>,
+    /// After a reload that needs other listings, it takes the results, until it has all of them and
+    /// replaces this state. Meanwhile this one still applies expiries and the allowlist.
+    successor: Option<Box<State>>,
     /// The entries before the start, which win the ties of the next list.
     restored_prefixes: Option<Vec<IpNet>>,
     /// The last epoch that published each source port of a reflected flood.
@@ -83,6 +83,16 @@ struct State {
     valid_millis: std::ops::Range<u64>,
 }
 
+impl State {
+    /// Returns the state that takes the results.
+    fn get_newest(&mut self) -> &mut Self {
+        match self.successor {
+            Some(ref mut successor) => successor,
+            None => self,
+        }
+    }
+}
+
 impl BlocklistService {
     pub async fn open_for_gateway(
         gateway: Arc<Gateway>,
@@ -90,7 +100,7 @@ impl BlocklistService {
         config: &GatewayConfig,
         registry: &mut Registry,
     ) -> anyhow::Result<Self> {
-        let (policy, settings) = (Policy::read_files(config)?, &config.blocklist);
+        let (policy, settings) = (Arc::new(Policy::read_files(config)?), &config.blocklist);
         if let Some(warning) = settings
             .check_member_bands_at(&gateway.get_consortium(), gateway.get_current_epoch())?
         {
@@ -100,21 +110,13 @@ impl BlocklistService {
         let allowlist = Allowlist::read_file(gateway.clone()).await?;
         let registry = registry.sub_registry_with_prefix("blocklist");
         let service = Self {
-            output_health: parking_lot::Mutex::new(
-                settings.outputs.iter().map(Into::into).collect(),
-            ),
+            outputs: OutputMonitor::new(&settings.outputs, registry),
             allowlist,
             selections: Arc::default(),
-            state: Arc::default(),
+            state: Arc::new(State { policy: policy.clone(), ..State::default() }.into()),
             current: watch::Sender::new(None),
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
-            failed_update_count: add_metric(registry, "failed_updates", "Failed output updates"),
-            failing_output_gauges: add_metric(
-                registry,
-                "output_failing",
-                "Whether an output's last update failed",
-            ),
-            policy: watch::Sender::new(Arc::new(policy)),
+            next_policy: watch::Sender::new(policy),
             expiry_checked: Notify::new(),
             action_gauges: add_metric(registry, "entries_by_action", "Entries by action"),
             omitted_gauge: add_metric(registry, "omitted_entries", "Entries over max_entries"),
@@ -128,8 +130,49 @@ impl BlocklistService {
         Ok(service)
     }
 
+    /// Returns the policy of the current list, or the next one if there is no list yet.
     pub fn get_policy(&self) -> Arc<Policy> {
-        self.policy.borrow().clone()
+        let policy = self.current.borrow().as_ref().map(|version| version.policy.clone());
+        policy.unwrap_or_else(|| self.get_next_policy())
+    }
+
+    pub fn get_next_policy(&self) -> Arc<Policy> {
+        self.next_policy.borrow().clone()
+    }
+
+    pub fn replace_policy(&self, policy: Policy) {
+        self.gateway.result_health.lock().root_zone_warning = policy.settings.check_root_zone();
+        self.outputs.set_outputs(&policy.settings.outputs);
+        self.next_policy.send_replace(Arc::new(policy));
+    }
+
+    /// Returns once the list follows from the last [`Self::replace_policy`], or if there is no list.
+    pub async fn wait_for_next_policy(&self) {
+        let mut versions = self.follow_versions();
+        while !Arc::ptr_eq(&self.get_policy(), &self.get_next_policy()) {
+            versions.wait_for_next().await;
+        }
+    }
+
+    /// Applies each new policy. Returns when one needs every unexpired result to be added again.
+    pub async fn apply_policies_until_rebuild(&self) {
+        let mut policies = self.next_policy.subscribe();
+        loop {
+            let mut state = self.lock_state().await;
+            let policy = policies.borrow_and_update().clone();
+            if !state.get_newest().policy.settings.has_same_listings(&policy.settings) {
+                return state.successor = Some(Box::new(State { policy, ..State::default() }));
+            }
+            let previous = std::mem::replace(&mut state.get_newest().policy, policy);
+            if Arc::ptr_eq(&previous, &state.get_newest().policy) {
+                drop(state);
+            } else {
+                self.publish_changes(state).await;
+            }
+            drop(previous);
+            // The sender lives as long as `self`.
+            let _ = policies.changed().await;
+        }
     }
 
     /// Returns `None` while the gateway is still reading its ledger.
@@ -169,13 +212,13 @@ impl BlocklistService {
     }
 
     pub fn list_output_health(&self) -> Vec<OutputHealth> {
-        self.output_health.lock().clone()
+        self.outputs.list_health()
     }
 
     /// Returns the number of epochs, the newest included, whose results can have listings.
     pub fn get_window_epoch_count(&self) -> u64 {
         let epoch_seconds = self.gateway.get_consortium().get_latest().timing.epoch_seconds;
-        self.get_policy().settings.expiry_seconds.div_ceil(epoch_seconds)
+        self.get_next_policy().settings.expiry_seconds.div_ceil(epoch_seconds)
     }
 
     /// Returns the first of those epochs if `newest_epoch` is the last.
@@ -186,8 +229,9 @@ impl BlocklistService {
     /// Adds the next result. It takes effect at the next [`Self::publish_results`].
     pub async fn add_result(&self, result: Arc<EpochResult>) {
         let mut state = self.lock_state().await;
-        let (policy, window_start) = (self.get_policy(), self.get_window_start(result.epoch));
+        let window_start = self.get_window_start(result.epoch);
         let add_sources = move || {
+            let state = state.get_newest();
             state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
                 state.newest_published_epoch = Some(result.epoch);
@@ -198,7 +242,7 @@ impl BlocklistService {
                     result.epoch,
                     &result.sources,
                     window_start,
-                    &policy.settings,
+                    &state.policy.settings,
                 );
             }
         };
@@ -208,12 +252,14 @@ impl BlocklistService {
     /// Makes the list stale for as long as the sources of `epoch` would have been listed.
     pub async fn skip_epoch(&self, epoch: Epoch) {
         let mut state = self.lock_state().await;
+        let state = state.get_newest();
         (state.newest_epoch, state.missing_epoch) = (Some(epoch), Some(epoch));
     }
 
     /// Takes the entries before the start.
     pub async fn restore_first_epochs(&self, entries: &[StoredEntry]) {
         let mut state = self.lock_state().await;
+        let state = state.get_newest();
         self.restore_into(&mut state.listings, entries);
         state.restored_prefixes = Some(entries.iter().map(|entry| entry.prefix).collect());
     }
@@ -229,6 +275,17 @@ impl BlocklistService {
     /// Called when every result in the ledger has been added, so that no partial list is served.
     pub async fn publish_results(&self, readiness: Readiness) {
         let mut state = self.lock_state().await;
+        if let Some(mut successor) = state.successor.take() {
+            let previous = self.get_blocklist().unwrap_or_default();
+            let entries = previous.entries.iter().map(|entry| StoredEntry {
+                prefix: entry.prefix,
+                first_epoch: entry.first_epoch,
+                expiry_second: entry.expires.as_second(),
+            });
+            self.restore_into(&mut successor.listings, &Vec::from_iter(entries));
+            let resumption = std::mem::take(&mut state.resumption);
+            *state = State { readiness: state.readiness, resumption, ..*successor };
+        }
         state.readiness = state.readiness.max(readiness);
         state.valid_millis = 0..0;
         self.publish_if_outdated(state).await;
@@ -354,20 +411,19 @@ impl BlocklistService {
     /// Applies the allowlist to the member's reports and to the blocklist.
     async fn publish_changes(&self, mut state: OwnedMutexGuard<State>) {
         state.allowlist_change_count = self.allowlist.get_change_count();
-        let (allowlist, policy) = (self.list_allowlist(), self.get_policy());
-        let mut detection = policy.member.detection.clone();
+        let (allowlist, policy) = (self.list_allowlist(), state.policy.clone());
+        let mut member = policy.member.clone();
+        let detection = &mut member.detection;
         detection.allowlist.extend(allowlist.iter().map(|entry| entry.prefix));
         detection.allowlist.iter_mut().for_each(|prefix| *prefix = canonicalize_prefix(*prefix));
-        if let Err(error) = self.intake.update_policy(detection) {
+        if let Err(error) = self.intake.update_member(member) {
             tracing::error!(%error, "cannot apply the allowlist to this member's reports");
         }
         state.configuration_version = self.gateway.get_consortium().get_latest().version;
         let protected = self.compute_protected_set(&policy, &allowlist);
         let (consortium, now) = (self.gateway.get_consortium(), self.gateway.get_time());
         let previous = self.get_blocklist().unwrap_or_default();
-        let has_same_origins =
-            state.applied_policy.as_ref().is_some_and(|old| old.enrichment == policy.enrichment);
-        let applied_policy = policy.clone();
+        let has_same_origins = self.get_policy().enrichment == policy.enrichment;
         let build = move || {
             let settings = &policy.settings;
             let get_time_after = |epoch, millis: u64| {
@@ -422,8 +478,7 @@ impl BlocklistService {
             blocklist.entries.iter().for_each(|entry| action_counts[entry.action as usize] += 1);
             (state, blocklist, action_counts, first_unexpired_epoch.min(end_epoch)..end_epoch)
         };
-        let (mut state, blocklist, action_counts, epochs) =
-            self.gateway.host.run_blocking(build).await;
+        let (state, blocklist, action_counts, epochs) = self.gateway.host.run_blocking(build).await;
         // An unknown list empties the outputs. So it is not the first one, unless the groups confirm
         // it, the entries in the outputs have expired, or one of them may have to be removed.
         let is_servable = match state.readiness {
@@ -443,8 +498,13 @@ impl BlocklistService {
             self.omitted_gauge.set(blocklist.summary.omitted_count as i64);
             self.stale_gauge.set(blocklist.summary.stale.into());
             let (blocklist, readiness) = (Arc::new(blocklist), state.readiness);
-            state.applied_policy = Some(applied_policy);
-            self.current.send_replace(Some(BlocklistVersion { blocklist, readiness, epochs }));
+            let policy = state.policy.clone();
+            self.current.send_replace(Some(BlocklistVersion {
+                blocklist,
+                policy,
+                readiness,
+                epochs,
+            }));
         }
     }
 }

@@ -7,6 +7,8 @@ use sodalis_blocklist::Blocklist;
 use sodalis_protocol::Epoch;
 use tokio::sync::watch;
 
+use super::Policy;
+
 /// How much of the consortium's ledger the list has covered since the start.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Readiness {
@@ -22,6 +24,8 @@ pub enum Readiness {
 #[derive(Clone)]
 pub struct BlocklistVersion {
     pub blocklist: Arc<Blocklist>,
+    /// The one from which `blocklist` follows.
+    pub policy: Arc<Policy>,
     pub readiness: Readiness,
     /// The unexpired epochs that have been read. All before its end have been read or have expired.
     pub epochs: Range<Epoch>,

@@ -8,6 +8,7 @@ mod own_sources;
 mod past_lists;
 mod receivers;
 mod recent_results;
+mod reload;
 mod timeline;
 mod updates;
 mod value;
@@ -36,6 +37,8 @@ use self::own_sources::OwnSources;
 use self::receivers::Receivers;
 pub(crate) use self::receivers::WebhookHealth;
 pub use self::receivers::{PreparedReceivers, WebhookSettings};
+pub use self::reload::ReloadStatus;
+use self::reload::Reloader;
 pub(crate) use self::timeline::EpochStatistics;
 use self::timeline::Timeline;
 use self::value::ValueMeter;
@@ -46,8 +49,9 @@ use crate::{Gateway, GatewayConfig};
 
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// The tasks of [`Frontend::run_tasks`] that run blocking jobs, besides outputs and webhooks.
-const BLOCKING_TASK_COUNT: usize = 9;
+/// Each task, output and receiver has one blocking job at a time, and threads start on demand. So
+/// with this limit, a job that waits for a disk stops no other.
+const MAX_BLOCKING_THREAD_COUNT: usize = 1024;
 
 /// The state behind the HTTP API.
 pub struct Frontend {
@@ -65,6 +69,7 @@ pub struct Frontend {
     pub(crate) own_sources: OwnSources,
     pub(crate) own_floods: OwnFloods,
     pub(crate) receivers: Receivers,
+    pub(crate) reloader: Reloader,
     /// The error of each operation that is being retried.
     pub(crate) storage_errors: Mutex<BTreeMap<&'static str, String>>,
     storage_error_count: Counter,
@@ -105,6 +110,7 @@ impl Frontend {
             own_sources: OwnSources::new(&config.address_space, registry),
             own_floods: OwnFloods::new(registry),
             receivers: Receivers::new(PreparedReceivers::from_config(config)?, registry),
+            reloader: Reloader::new(config, registry),
             storage_errors: Mutex::default(),
             storage_error_count: add_metric(
                 registry,
@@ -118,10 +124,6 @@ impl Frontend {
 
     /// Follows the ledger and updates all that depends on it, until the future is dropped.
     pub async fn run_tasks(self: Arc<Self>) -> Infallible {
-        // Each task has one blocking job at a time, so those that wait for a disk stop no other.
-        let thread_count = BLOCKING_TASK_COUNT
-            + self.receivers.list_health().len()
-            + self.blocklist.get_policy().settings.outputs.len();
         let run_all = async move {
             tokio::select! {
                 never = self.follow_recent_results() => never,
@@ -136,7 +138,7 @@ impl Frontend {
                 never = self.run_receivers() => never,
             }
         };
-        sodalis_host::run_at_low_priority("frontend", thread_count, run_all).await
+        sodalis_host::run_at_low_priority("frontend", MAX_BLOCKING_THREAD_COUNT, run_all).await
     }
 
     /// Returns the first epoch of the ledger whose sources can still be listed.

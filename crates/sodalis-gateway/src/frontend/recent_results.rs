@@ -22,18 +22,29 @@ impl Frontend {
         let _ = timeout(CATCH_UP_TIMEOUT, self.gateway.wait_for_catch_up()).await;
         let (sender, receiver) = watch::channel(Epoch(0));
         tokio::select! {
-            never = self.update_listings(sender) => never,
+            never = self.follow_policies(&sender) => never,
             never = self.update_statistics(receiver) => never,
+        }
+    }
+
+    /// Reads the unexpired results again whenever a reloaded policy needs other listings.
+    async fn follow_policies(&self, first_unlisted_epoch: &watch::Sender<Epoch>) -> Infallible {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.blocklist.apply_policies_until_rebuild() => {}
+                never = self.update_listings(first_unlisted_epoch) => return never,
+            }
         }
     }
 
     /// Decodes only what the blocklist needs: in an outbreak, most sources have no host.
     /// `first_unlisted_epoch` follows the published list.
-    async fn update_listings(&self, first_unlisted_epoch: watch::Sender<Epoch>) -> Infallible {
+    async fn update_listings(&self, first_unlisted_epoch: &watch::Sender<Epoch>) -> Infallible {
         let mut next_epoch = self.get_window_start();
         let mut cursor = EntryCursor::new(&self.gateway.ledger, next_epoch);
         loop {
-            self.publish_listings(cursor.get_next_epoch(), &first_unlisted_epoch).await;
+            self.publish_listings(cursor.get_next_epoch(), first_unlisted_epoch).await;
             let entry = cursor.wait_for_next().await;
             if entry.epoch < self.get_window_start() {
                 continue;
@@ -42,8 +53,10 @@ impl Frontend {
                 self.blocklist.skip_epoch(skipped).await;
             }
             let load = || {
-                self.gateway
-                    .load_sources(&entry, self.blocklist.get_policy().settings.include_prefixes)
+                self.gateway.load_sources(
+                    &entry,
+                    self.blocklist.get_next_policy().settings.include_prefixes,
+                )
             };
             match self.wait_in_window("the blocklist", &entry, load).await {
                 Some(result) => self.blocklist.add_result(result).await,

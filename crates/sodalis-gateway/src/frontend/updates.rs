@@ -209,7 +209,7 @@ impl Frontend {
         LoadedEpoch {
             expected_epoch,
             epoch: entry.epoch,
-            enrichment: self.blocklist.get_policy().enrichment.clone(),
+            enrichment: self.blocklist.get_next_policy().enrichment.clone(),
             own_sources: own_sources.map(|(prefix, evidence, _)| (prefix, evidence)).collect(),
             first_unexpired_epoch: self.blocklist.get_window_start(entry.epoch),
             result,

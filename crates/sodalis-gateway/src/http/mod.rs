@@ -16,6 +16,7 @@ mod events;
 mod explain;
 mod own_sources;
 mod preconditions;
+mod reload;
 mod rendering;
 mod response_cache;
 mod search;
@@ -128,6 +129,7 @@ pub async fn serve_api(
             without_parameters(delete(blocklist::remove_from_allowlist)),
         )
         .route("/v1/collectors/{name}", without_parameters(delete(collectors::remove_collector)))
+        .route("/v1/reload", without_parameters(post(reload::reload_config)))
         .route("/v1/snapshot", without_parameters(post(snapshot::create_snapshot)))
         .route("/v1/explain/{*prefix}", get(explain::explain_prefix))
         .route("/v1/trends", get(trends::get_series))

@@ -236,6 +236,24 @@ paths:
       responses:
         "204": { description: Its absence no longer makes submissions partial. }
         default: { $ref: "#/components/responses/error" }
+  /v1/reload:
+    post:
+      operationId: reloadConfig
+      summary: Reads `gateway.toml` again, like SIGHUP
+      responses:
+        "200":
+          description: The file is applied. `/v1/status` has the same object as `reload`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, error, restart_keys]
+                properties:
+                  time: { type: string, format: date-time }
+                  error: { type: [string, "null"] }
+                  restart_keys: { $ref: "#/components/schemas/Strings" }
+        "422": { $ref: "#/components/responses/error" }
+        default: { $ref: "#/components/responses/error" }
   /v1/snapshot:
     post:
       operationId: createSnapshot

@@ -13,11 +13,11 @@ use sodalis_ledger::RetentionStatus;
 use sodalis_protocol::{Epoch, Name, PerGroup};
 use sodalis_sketch::Activity;
 
-use crate::Frontend;
 use crate::blocklist::{BlocklistImpact, OutputHealth};
 use crate::frontend::{EpochStatistics, OwnFloodSummary, OwnSource, WebhookHealth};
 use crate::groups::GroupHealth;
 use crate::health::Problem;
+use crate::{Frontend, ReloadStatus};
 
 #[derive(Serialize)]
 pub struct GatewayStatus {
@@ -51,6 +51,7 @@ pub struct GatewayStatus {
     webhooks: Vec<WebhookHealth>,
     retention: RetentionStatus,
     history_errors: Vec<String>,
+    reload: Option<ReloadStatus>,
     intake: IntakeStatus,
     detection_warnings: Vec<String>,
 }
@@ -89,6 +90,7 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         tags: policy.enrichment.settings.list_tags(),
         webhooks: frontend.receivers.list_health(),
         retention: gateway.get_ledger().get_retention_status(),
+        reload: frontend.reloader.get_status(),
         history_errors: frontend.storage_errors.lock().values().cloned().collect(),
         detection_warnings: intake.evidence.warnings.iter().map(ToString::to_string).collect(),
         intake,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use sodalis_collector::{CollectorConfig, run_collector};
+use sodalis_collector::run_collector;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -13,5 +13,5 @@ pub struct Arguments {
 
 #[tokio::main(worker_threads = 2)]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    run_collector(CollectorConfig::read_file(&arguments.config)?).await
+    run_collector(&arguments.config).await
 }

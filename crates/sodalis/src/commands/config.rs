@@ -150,14 +150,10 @@ fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         "collector_listen and http_listen are both {}",
         config.http_listen
     );
+    config.check_output_paths()?;
     for path in config.blocklist.outputs.iter().map(|output| &output.path) {
-        let name = path.display();
-        ensure!(!path.is_dir(), "the blocklist output {name} is a directory");
-        let absolute_path = absolute(path)?;
-        let directory =
-            (absolute_path.parent().filter(|parent| parent.is_dir())).with_context(|| {
-                format!("the directory of the blocklist output {name} does not exist")
-            })?;
+        let (name, absolute_path) = (path.display(), absolute(path)?);
+        let directory = absolute_path.parent().unwrap_or(&absolute_path);
         #[cfg(target_os = "linux")]
         if nix::sys::statfs::statfs(directory)?.filesystem_type() != nix::sys::statfs::TMPFS_MAGIC {
             eprintln!(

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use sodalis_gateway::blocklist::withdraw_entries;
-use sodalis_gateway::{GatewayConfig, create_gateway_runtime, run_gateway};
+use sodalis_gateway::{RESTART_EXIT_STATUS, create_gateway_runtime, run_gateway};
+use sodalis_host::Termination;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,5 +21,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.withdraw {
         return runtime.block_on(withdraw_entries(&arguments.config));
     }
-    runtime.block_on(run_gateway(GatewayConfig::read_file(&arguments.config)?))
+    if runtime.block_on(run_gateway(&arguments.config))? == Termination::Restart {
+        // That waits for the blocking jobs, as any other return does.
+        drop(runtime);
+        std::process::exit(RESTART_EXIT_STATUS.into());
+    }
+    Ok(())
 }

@@ -13,6 +13,7 @@ mod group;
 mod keys;
 mod own_sources;
 mod recovery;
+mod reload;
 mod report;
 mod sample;
 mod status;
@@ -40,6 +41,8 @@ pub enum Command {
     Allowlist(allowlist::Arguments),
     /// Run a member's gateway
     Gateway(gateway::Arguments),
+    /// Make a running gateway read its configuration again, without a restart
+    Reload(crate::gateway_client::GatewayArguments),
     /// Generate seeded synthetic flows with ground truth
     Generate(generate::Arguments),
     /// Run a collector that sends counts to its member's gateway
@@ -84,6 +87,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Allowlist(arguments) => allowlist::run_command(arguments),
         Command::OwnSources(arguments) => own_sources::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
+        Command::Reload(arguments) => reload::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),

@@ -13,6 +13,7 @@ mod exporters;
 mod lifecycle;
 mod manual;
 mod member_faults;
+mod reloads;
 mod replay;
 #[path = "../common/requirements.rs"]
 mod requirements;
@@ -23,4 +24,6 @@ mod submissions;
 mod support;
 mod thresholds;
 mod troubleshooting;
+#[path = "../common/unit_commands.rs"]
+mod unit_commands;
 mod verify;

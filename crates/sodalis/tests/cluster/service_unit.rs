@@ -2,19 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use tempfile::TempDir;
 
 use crate::support::create_command;
+use crate::unit_commands::{list_unit_values, run_unit_commands};
 
-const UNIT: &str = include_str!("../../../../deploy/sodalis@.service");
 const MANUAL: &str = include_str!("../../../../docs/operating/blocklist.md");
-
-fn list_unit_values(key: &str) -> Vec<String> {
-    let values = UNIT.lines().filter_map(|line| line.strip_prefix(key)?.strip_prefix('='));
-    values.map(|value| value.replace("%i", "gateway")).collect()
-}
 
 /// Returns the directory of a `gateway.toml` with one output for BIRD.
 fn create_gateway(directory: &Path, output_path: &Path) -> PathBuf {
@@ -45,13 +39,7 @@ fn start_commands_create_an_empty_output_after_a_boot() {
     let [directory, runtime_directory] = [(); 2].map(|()| TempDir::new().unwrap());
     let output_path = runtime_directory.path().join("bird.conf");
     let gateway_directory = create_gateway(directory.path(), &output_path);
-    for command_line in list_unit_values("ExecStartPre") {
-        let script = (command_line.trim_start_matches('-'))
-            .replace("/usr/local/bin/sodalis", env!("CARGO_BIN_EXE_sodalis"))
-            .replace("/etc/sodalis", gateway_directory.to_str().unwrap())
-            .replace("/run/sodalis-gateway", runtime_directory.path().to_str().unwrap());
-        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success(), "{script}");
-    }
+    assert!(run_unit_commands("ExecStartPre", [&gateway_directory, runtime_directory.path()], &[]));
     let routes = fs::read_to_string(output_path).unwrap();
     assert!(routes.contains("table sodalis_blackhole4") && !routes.contains("route "), "{routes}");
 }

@@ -28,6 +28,7 @@ mod outputs;
 mod own_floods;
 mod own_sources;
 mod receivers;
+mod reloads;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restarts;
@@ -36,4 +37,6 @@ mod routers;
 mod stored_formats;
 mod support;
 mod trends;
+#[path = "../common/unit_commands.rs"]
+mod unit_commands;
 mod webhook_retries;

@@ -105,7 +105,7 @@ fn token_guards_every_documented_path_except_health() {
         gateway.send_request("/openapi.yaml", &[]).into_body().read_to_string().unwrap();
     let paths = description.lines().filter_map(|line| line.strip_prefix("  /")?.strip_suffix(':'));
     let paths: Vec<_> = paths.map(|path| format!("/{}", path.replace(['{', '}'], ""))).collect();
-    assert_eq!(paths.len(), 27);
+    assert_eq!(paths.len(), 28);
     for path in &paths {
         let expected = if path == "/healthz" { 200 } else { 401 };
         for headers in [&[][..], &[("Authorization", "Bearer token-for-tests-012345678")]] {

@@ -159,6 +159,19 @@ impl TestGateway {
         Self::start_on_listener(directory, listener, settings, groups, stop_millis)
     }
 
+    /// Replaces the `settings` in `gateway.toml`.
+    pub fn write_settings(&self, settings: &str) {
+        let address = self.listener.local_addr().unwrap();
+        let text = format!("http_listen = \"{address}\"{BASE_CONFIG}{settings}");
+        std::fs::write(self.get_path("gateway.toml"), text).unwrap();
+    }
+
+    #[track_caller]
+    pub fn reload_settings(&self, settings: &str) -> String {
+        self.write_settings(settings);
+        self.run_command("reload").unwrap()
+    }
+
     pub fn wait_for_store(&self) {
         let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
         wait_until("the store has every result", || {

@@ -8,6 +8,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use ipnet::IpNet;
+use sodalis_blocklist::parse_prefix;
 use tokio::process::Command;
 use tokio::time::timeout;
 
@@ -35,6 +37,18 @@ pub fn overwrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.write_all(contents)?;
     file.set_len(contents.len() as u64)?;
     file.sync_all()
+}
+
+/// Returns the addresses and prefixes in an output of any format, in ascending order. A file that
+/// cannot be read has none.
+pub fn read_prefixes(path: &Path) -> Vec<IpNet> {
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    let words = text.split(|it: char| !it.is_ascii_hexdigit() && !".:/".contains(it));
+    let candidates = words.filter(|word| word.contains(['.', ':']));
+    let mut prefixes = Vec::from_iter(candidates.filter_map(|word| parse_prefix(word).ok()));
+    prefixes.sort();
+    prefixes.dedup();
+    prefixes
 }
 
 pub async fn run_command(command: &[String]) -> anyhow::Result<()> {

@@ -2,128 +2,158 @@
 
 mod complete_file;
 mod files;
+mod health;
 mod nftables;
 mod withdrawal;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use futures::future::join_all;
-use jiff::Timestamp;
-use serde::Serialize;
-use sodalis_blocklist::{Blocklist, BlocklistSettings, BlocklistSummary, Format, OutputSettings};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sodalis_blocklist::{Blocklist, BlocklistSummary, OutputPolicy, OutputSettings};
 use tokio::time::timeout;
 
 use self::complete_file::CompleteFile;
+use self::files::read_prefixes;
+pub use self::health::{OutputHealth, OutputMonitor};
 use self::nftables::NftablesLoader;
+use self::withdrawal::create_unknown_list;
 pub use self::withdrawal::withdraw_entries;
-use super::BlocklistService;
+use super::{BlocklistService, BlocklistVersion, Readiness};
 
 /// An update that takes longer, as on a disk that hangs, is reported as failed and still awaited.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An output that a start has made a dry run waits this long for the list, and is then emptied.
 const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(4);
-
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct OutputHealth {
-    format: Format,
-    path: PathBuf,
-    /// The time of the last successful update, and the list that it wrote.
-    updated: Option<Timestamp>,
-    blocklist: Option<BlocklistSummary>,
-    /// Why the last update failed.
-    error: Option<String>,
-}
+/// An output may have been removed because it no longer works, so emptying it is not retried forever.
+const MAX_REMOVAL_ATTEMPT_COUNT: usize = 12;
 
 enum Loader<'a> {
     CompleteFile(CompleteFile<'a>),
     Nftables(Box<NftablesLoader<'a>>),
 }
 
-impl From<&OutputSettings> for OutputHealth {
-    fn from(output: &OutputSettings) -> Self {
-        Self { format: output.format, path: output.path.clone(), ..Self::default() }
+impl Loader<'_> {
+    async fn load_list(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+        match self {
+            Self::CompleteFile(file) => file.load_list(blocklist, &[]).await.map(drop),
+            Self::Nftables(loader) => loader.load_list(blocklist).await,
+        }
     }
 }
 
 impl BlocklistService {
+    /// Runs one task for each path. A reload interrupts none of them, and none shares its file.
     pub async fn update_outputs(&self) -> Infallible {
-        let policy = self.get_policy();
-        let outputs = policy.settings.outputs.iter().enumerate();
-        join_all(outputs.map(|(index, output)| self.follow_blocklist(index, output))).await;
-        std::future::pending().await
+        let (mut versions, mut tasks) = (self.follow_versions(), FuturesUnordered::new());
+        let mut active_paths = BTreeSet::new();
+        loop {
+            for output in &self.get_policy().settings.outputs {
+                if active_paths.insert(output.path.clone()) {
+                    tasks.push(self.follow_blocklist(output.clone()));
+                }
+            }
+            tokio::select! {
+                _ = versions.wait_for_next() => {}
+                Some(path) = tasks.next() => drop(active_paths.remove(&path)),
+            }
+        }
     }
 
-    async fn follow_blocklist(&self, index: usize, output: &OutputSettings) {
-        let path = output.path.display().to_string();
-        let failing_gauge =
-            self.failing_output_gauges.get_or_create_owned(&[("output", index + 1)]);
-        let (mut versions, file) = (self.follow_versions(), CompleteFile::new(self, output));
+    /// Returns the path once a reload has removed `output`, or has changed more than its `policy`.
+    async fn follow_blocklist(&self, output: OutputSettings) -> PathBuf {
+        let (mut versions, file) = (self.follow_versions(), CompleteFile::new(self, &output));
         let mut loader = match output.loads_nftables() {
             true => Loader::Nftables(Box::new(NftablesLoader::new(file))),
             false => Loader::CompleteFile(file),
         };
-        let mut blocklist = match timeout(DRY_RUN_TIMEOUT, versions.wait_for_next()).await {
-            Ok(blocklist) => blocklist,
-            Err(_) if output.policy.enforce.unwrap_or(self.get_policy().settings.enforce) => {
-                versions.wait_for_next().await
-            }
-            Err(_) => Arc::new(create_unknown_list(&self.get_policy().settings)),
-        };
-        let record_result = |result: anyhow::Result<BlocklistSummary>| {
-            failing_gauge.set(result.is_err().into());
-            let health = &mut self.output_health.lock()[index];
-            health.error = result.as_ref().err().map(|error| format!("{error:#}"));
-            if let Ok(summary) = result {
-                (health.updated, health.blocklist) = (Some(self.gateway.get_time()), Some(summary));
-            } else {
-                tracing::error!(path, error = health.error, "blocklist update failed");
-                self.failed_update_count.inc();
-            }
-        };
-        loop {
-            let result = {
-                let mut update = pin!(self.update_output(output, &blocklist, &mut loader));
-                loop {
-                    match timeout(UPDATE_TIMEOUT, &mut update).await {
-                        Ok(result) => break result,
-                        Err(_) => {
-                            record_result(Err(anyhow!("the update takes over {UPDATE_TIMEOUT:?}")))
-                        }
-                    }
+        let (policy, readiness) = (self.get_policy(), Readiness::Loading);
+        let mut version =
+            match timeout(DRY_RUN_TIMEOUT, versions.wait_for_readiness(readiness)).await {
+                Ok(version) => version,
+                Err(_) if output.policy.enforce.unwrap_or(policy.settings.enforce) => {
+                    versions.wait_for_readiness(readiness).await
+                }
+                Err(_) => {
+                    let blocklist = Arc::new(create_unknown_list(&policy.settings));
+                    BlocklistVersion { blocklist, policy, readiness, epochs: Default::default() }
                 }
             };
+        let (mut applied_policy, mut removal_attempt_count) = (None, 0);
+        loop {
+            let settings = &version.policy.settings;
+            let current = settings.outputs.iter().find(|other| other.path == output.path);
+            if current.is_some_and(|current| !current.has_same_loader(&output)) {
+                break;
+            }
+            let update = async {
+                let blocklist = match current {
+                    Some(current) => {
+                        let policy = current.resolve_policy()?;
+                        if applied_policy.replace(policy.clone()).as_ref() != Some(&policy) {
+                            self.restore_selection(&output.path, &policy).await;
+                        }
+                        self.select_entries(&policy, &version.blocklist)
+                    }
+                    None => Arc::new(create_unknown_list(settings)),
+                };
+                loader.load_list(&blocklist).await.map(|()| blocklist.summary.clone())
+            };
+            let is_successful = self.monitor_update(&output.path, update).await;
+            removal_attempt_count = if current.is_none() { removal_attempt_count + 1 } else { 0 };
+            if current.is_none()
+                && (is_successful || removal_attempt_count == MAX_REMOVAL_ATTEMPT_COUNT)
+            {
+                break;
+            }
             let delay = match &loader {
-                _ if result.is_err() => RETRY_DELAY,
+                _ if !is_successful => RETRY_DELAY,
                 Loader::Nftables(loader) => loader.get_check_delay(),
                 Loader::CompleteFile(_) => Duration::MAX,
             };
-            record_result(result);
-            blocklist = timeout(delay, versions.wait_for_next()).await.unwrap_or(blocklist);
+            version =
+                timeout(delay, versions.wait_for_readiness(readiness)).await.unwrap_or(version);
+        }
+        output.path.clone()
+    }
+
+    /// Lets the entries in the file win the ties of `policy`, so that neither a restart nor a change
+    /// of the policy exchanges them for others of equal strength.
+    async fn restore_selection(&self, path: &Path, policy: &OutputPolicy) {
+        if policy.max_entries.is_some() {
+            let path = path.to_owned();
+            let prefixes = self.gateway.host.run_blocking(move || read_prefixes(&path)).await;
+            if !prefixes.is_empty() {
+                self.selections.record_selection(policy, None, prefixes.into());
+            }
         }
     }
 
-    async fn update_output(
+    /// Returns whether `update` succeeds.
+    async fn monitor_update(
         &self,
-        output: &OutputSettings,
-        blocklist: &Arc<Blocklist>,
-        loader: &mut Loader<'_>,
-    ) -> anyhow::Result<BlocklistSummary> {
-        let blocklist = self.select_entries(&output.resolve_policy()?, blocklist);
-        match loader {
-            Loader::CompleteFile(file) => drop(file.load_list(&blocklist, &[]).await?),
-            Loader::Nftables(loader) => loader.load_list(&blocklist).await?,
+        path: &Path,
+        update: impl Future<Output = anyhow::Result<BlocklistSummary>>,
+    ) -> bool {
+        let record_result =
+            |result| self.outputs.record_update(path, result, self.gateway.get_time());
+        let mut update = pin!(update);
+        loop {
+            match timeout(UPDATE_TIMEOUT, &mut update).await {
+                Ok(result) => {
+                    let is_successful = result.is_ok();
+                    record_result(result);
+                    return is_successful;
+                }
+                Err(_) => record_result(Err(anyhow!("the update takes over {UPDATE_TIMEOUT:?}"))),
+            }
         }
-        Ok(blocklist.summary.clone())
     }
-}
-
-fn create_unknown_list(settings: &BlocklistSettings) -> Blocklist {
-    let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
-    Blocklist { summary, entries: Vec::new() }
 }

@@ -5,11 +5,13 @@ use std::path::Path;
 use anyhow::Context;
 use jiff::Timestamp;
 use serde::Deserialize;
-use sodalis_blocklist::{BlocklistSettings, FormatContext, OutputSettings};
+use sodalis_blocklist::{
+    Blocklist, BlocklistSettings, BlocklistSummary, FormatContext, OutputSettings,
+};
 use sodalis_protocol::Name;
 
-use super::create_unknown_list;
 use super::files::{run_command, write_or_overwrite_file};
+use crate::blocklist::BlocklistService;
 
 /// The part of `gateway.toml` that a withdrawal needs. No error in the rest may prevent it.
 #[derive(Deserialize)]
@@ -25,8 +27,28 @@ pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
     let mut config: WithdrawalConfig = sodalis_host::read_toml_file(config_path)?;
     let paths = config.blocklist.outputs.iter_mut().map(|output| &mut output.path);
     sodalis_host::resolve_paths(config_path, paths);
-    let settings = &config.blocklist;
-    let context = FormatContext::new(&config.member, settings, Timestamp::now());
+    withdraw_outputs(&config.member, &config.blocklist).await
+}
+
+impl BlocklistService {
+    /// Like [`withdraw_entries`], for the outputs whose paths are not among `kept_outputs`.
+    pub async fn withdraw_outputs_except(
+        &self,
+        kept_outputs: &[OutputSettings],
+    ) -> anyhow::Result<()> {
+        let mut settings = self.get_policy().settings.clone();
+        settings.outputs.retain(|output| kept_outputs.iter().all(|kept| kept.path != output.path));
+        withdraw_outputs(&self.gateway.member, &settings).await
+    }
+}
+
+pub fn create_unknown_list(settings: &BlocklistSettings) -> Blocklist {
+    let summary = BlocklistSummary { stale: true, enforce: settings.enforce, ..Default::default() };
+    Blocklist { summary, entries: Vec::new() }
+}
+
+async fn withdraw_outputs(member: &Name, settings: &BlocklistSettings) -> anyhow::Result<()> {
+    let context = FormatContext::new(member, settings, Timestamp::now());
     let blocklist = create_unknown_list(settings);
     let withdraw_output = async |output: &OutputSettings| {
         let blocklist = output.policy.select_entries(&blocklist, &[]);

@@ -140,16 +140,16 @@ impl TestCluster {
         });
     }
 
-    /// Sends `signal` to the process `name`, and waits until it has ended.
-    pub fn stop_process(&mut self, name: &str, signal: Signal) {
+    /// Sends `signal` to the process `name`, and waits until it has ended. Returns its exit status
+    /// if the test has restarted it.
+    pub fn stop_process(&mut self, name: &str, signal: Signal) -> Option<std::process::ExitStatus> {
         let pid = self.get_process(name).pid;
         send_signal(pid, signal);
-        if let Some(mut child) = self.restarted_children.remove(name) {
-            child.wait().unwrap();
-        }
+        let status = self.restarted_children.remove(name).map(|mut child| child.wait().unwrap());
         wait_until("the process has ended", || {
             (!Path::new(&format!("/proc/{pid}")).exists()).then_some(())
         });
+        status
     }
 
     /// Starts the killed process `name` with its `command`, and waits until it is healthy.

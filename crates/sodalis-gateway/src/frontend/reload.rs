@@ -1,0 +1,142 @@
+//! Applies a changed `gateway.toml` to the running gateway.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use jiff::Timestamp;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use sodalis_collector::CollectorSettings;
+use tokio::sync::watch;
+
+use super::{Frontend, PreparedReceivers};
+use crate::GatewayConfig;
+use crate::blocklist::Policy;
+use crate::metrics::add_metric;
+
+/// With [`CollectorSettings::RELOADABLE_KEYS`]. Every other key needs a restart.
+const RELOADABLE_KEYS: [&str; 6] =
+    ["address_space", "unused_space", "detection", "blocklist", "enrichment", "webhooks"];
+
+pub struct Reloader {
+    start_config: GatewayConfig,
+    /// Admits one reload at a time.
+    lock: tokio::sync::Mutex<()>,
+    collector_settings: watch::Sender<Option<CollectorSettings>>,
+    status: parking_lot::Mutex<Option<ReloadStatus>>,
+    failed_gauge: Gauge,
+}
+
+/// The outcome of the last reload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReloadStatus {
+    pub time: Timestamp,
+    /// Why the file was refused. Nothing has changed then.
+    pub error: Option<String>,
+    /// The keys that differ from those at the start, and that only a restart applies.
+    pub restart_keys: Vec<String>,
+}
+
+/// A configuration that is valid, with the contents of the files that it names.
+struct PreparedConfig {
+    config: GatewayConfig,
+    collector: Option<CollectorSettings>,
+    policy: Policy,
+    receivers: PreparedReceivers,
+    restart_keys: Vec<String>,
+}
+
+impl Reloader {
+    pub fn new(config: &GatewayConfig, registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("gateway");
+        Self {
+            start_config: config.clone(),
+            lock: Default::default(),
+            collector_settings: watch::Sender::new(None),
+            status: Default::default(),
+            failed_gauge: add_metric(
+                registry,
+                "reload_failed",
+                "Whether the last reload was refused",
+            ),
+        }
+    }
+
+    pub fn get_status(&self) -> Option<ReloadStatus> {
+        self.status.lock().clone()
+    }
+}
+
+impl Frontend {
+    /// Yields the `[collector]` table of each reload.
+    pub fn watch_collector_settings(&self) -> watch::Receiver<Option<CollectorSettings>> {
+        self.reloader.collector_settings.subscribe()
+    }
+
+    /// Reads the configuration file again, and applies all its reloadable keys or none of them.
+    pub async fn reload_config(self: &Arc<Self>) -> ReloadStatus {
+        let _guard = self.reloader.lock.lock().await;
+        let result = self.prepare_config().await.map(|prepared| self.apply_config(prepared));
+        sodalis_host::log_reload(result.as_deref());
+        let error = result.as_ref().err().map(|error| format!("{error:#}"));
+        let restart_keys = result.unwrap_or_default();
+        self.reloader.failed_gauge.set(error.is_some().into());
+        let status = ReloadStatus { time: self.gateway.get_time(), error, restart_keys };
+        *self.reloader.status.lock() = Some(status.clone());
+        status
+    }
+
+    /// Empties the outputs that the next process will not have. Fails if the configuration is
+    /// invalid, or if one of them may still have entries. [`Self::run_tasks`] must have ended.
+    pub async fn prepare_restart(&self) -> anyhow::Result<()> {
+        let config = GatewayConfig::read_file(&self.reloader.start_config.path)?;
+        self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await
+    }
+
+    async fn prepare_config(self: &Arc<Self>) -> anyhow::Result<PreparedConfig> {
+        let frontend = self.clone();
+        let read_files = move || {
+            let (gateway, start_config) = (&frontend.gateway, &frontend.reloader.start_config);
+            let config = GatewayConfig::read_file(&start_config.path)?;
+            let (member, expiry_seconds) = (&config.member, config.blocklist.expiry_seconds);
+            ensure!(
+                *member == gateway.member,
+                "member is {member}, but this is the gateway of {}",
+                gateway.member
+            );
+            ensure!(
+                gateway.retention.as_secs() >= expiry_seconds,
+                "blocklist.expiry_seconds = {expiry_seconds} exceeds the retention with which the \
+                 gateway was started, so it needs a restart"
+            );
+            config.get_member_settings().validate_own_fields()?;
+            let collectors = start_config.collector.as_ref().zip(config.collector.as_ref());
+            config.check_output_paths()?;
+            (config.blocklist)
+                .check_member_bands_at(&gateway.get_consortium(), gateway.get_current_epoch())?;
+            let keys = [&RELOADABLE_KEYS[..], &CollectorSettings::RELOADABLE_KEYS].concat();
+            Ok(PreparedConfig {
+                restart_keys: sodalis_host::list_changed_keys(start_config, &config, &keys)?,
+                collector: collectors.map(|(old, new)| old.merge_reloaded(new)).transpose()?,
+                policy: Policy::read_files(&config)?,
+                receivers: PreparedReceivers::from_config(&config)?,
+                config,
+            })
+        };
+        self.gateway.host.run_blocking(read_files).await
+    }
+
+    /// Returns the keys that need a restart.
+    fn apply_config(&self, prepared: PreparedConfig) -> Vec<String> {
+        let PreparedConfig { config, collector, policy, receivers, restart_keys } = prepared;
+        let expiry = Duration::from_secs(config.blocklist.expiry_seconds);
+        self.gateway.ledger.set_size_limit(self.reloader.start_config.max_result_bytes, expiry);
+        self.blocklist.replace_policy(policy);
+        self.replace_receivers(receivers);
+        self.own_sources.set_address_space(&config.address_space);
+        self.reloader.collector_settings.send_replace(collector);
+        restart_keys
+    }
+}
