@@ -24,7 +24,7 @@ pub use formats::crowdsec::{
     BouncerKind, DELETION_RETENTION_SECONDS, Decision, DecisionFilter, DecisionLog, Delivery,
     MAX_LAPSED_BAN_COUNT, Poll, SentBan,
 };
-pub use formats::misp::MispEvent;
+pub use formats::misp::{MispDeletion, MispEvent};
 pub use formats::nftables::NftablesDifferences;
 pub use formats::{Format, FormatContext, format_address_or_prefix};
 pub use listing::{Listing, Listings, StoredEntry};

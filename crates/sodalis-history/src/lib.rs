@@ -9,6 +9,7 @@ mod bans;
 mod database;
 mod events;
 mod migration;
+mod misp_feed;
 mod own_reports;
 mod snapshot;
 mod store;

@@ -1,13 +1,15 @@
 //! The blocklist as one event in MISP's core format, and the manifest of a feed that holds it.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 
+use ipnet::IpNet;
 use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 use sodalis_protocol::Digest;
 use uuid::Uuid;
 
-use super::{FormatContext, Sequence, format_address_or_prefix};
+use super::{FormatContext, Sequence, format_address_or_prefix, write_json};
 use crate::{Action, Blocklist, BlocklistEntry, BlocklistSummary};
 
 /// An event without its attributes. Its `uuid` depends only on the member, so MISP updates it.
@@ -56,10 +58,20 @@ struct Attribute {
     value: String,
     /// Whether MISP exports the value to firewalls and intrusion detection systems.
     to_ids: bool,
+    deleted: bool,
     comment: String,
     timestamp: String,
-    first_seen: Timestamp,
-    last_seen: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_seen: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_seen: Option<Timestamp>,
+}
+
+/// An attribute that a feed has served, and that has left the list by the Unix `second`.
+#[derive(Clone, Copy, PartialEq)]
+pub struct MispDeletion {
+    pub prefix: IpNet,
+    pub second: u32,
 }
 
 /// MISP accepts only the versions of RFC 4122, so the hash is marked as version 4.
@@ -104,17 +116,28 @@ impl MispEvent {
         BTreeMap::from([(self.uuid, self)])
     }
 
-    pub(super) fn add_entries(
-        self,
+    /// Writes the event with one attribute for each entry, followed by the `deletions`.
+    pub fn write_with_deletions(
+        output: &mut impl Write,
         blocklist: &Blocklist,
+        deletions: &[MispDeletion],
         context: FormatContext,
-    ) -> impl Serialize {
+    ) -> io::Result<()> {
         let lifetime = SignedDuration::from_secs(context.expiry_seconds as i64);
-        let create_attribute = move |entry: &BlocklistEntry| Attribute {
-            uuid: derive_uuid(&(context.member, entry.prefix)),
+        let create_deleted = move |&MispDeletion { prefix, second }: &_| Attribute {
+            uuid: derive_uuid(&(context.member, prefix)),
             value_type: "ip-src",
             category: "Network activity",
-            value: format_address_or_prefix(entry.prefix),
+            value: format_address_or_prefix(prefix),
+            to_ids: false,
+            deleted: true,
+            comment: "no longer listed".to_owned(),
+            timestamp: second.to_string(),
+            first_seen: None,
+            last_seen: None,
+        };
+        let create_attribute = move |entry: &BlocklistEntry| Attribute {
+            deleted: false,
             to_ids: blocklist.summary.enforce && entry.action == Action::Block,
             comment: format!(
                 "{}, {}+ members; {} until {}",
@@ -123,11 +146,18 @@ impl MispEvent {
                 entry.action.get_name(),
                 entry.expires
             ),
-            timestamp: entry.modified_second.to_string(),
-            first_seen: entry.since,
-            last_seen: entry.expires - lifetime,
+            first_seen: Some(entry.since),
+            last_seen: Some(entry.expires - lifetime),
+            ..create_deleted(&MispDeletion { prefix: entry.prefix, second: entry.modified_second })
         };
-        let attributes = Sequence(move || blocklist.entries.iter().map(create_attribute));
-        BTreeMap::from([("Event", CompleteEvent { event: self, attributes })])
+        let attributes = Sequence(move || {
+            blocklist
+                .entries
+                .iter()
+                .map(create_attribute)
+                .chain(deletions.iter().map(create_deleted))
+        });
+        let event = Self::new(&blocklist.summary, context);
+        write_json(output, &BTreeMap::from([("Event", CompleteEvent { event, attributes })]))
     }
 }

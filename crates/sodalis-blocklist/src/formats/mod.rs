@@ -178,10 +178,7 @@ impl Format {
             }
             Self::Json => write_json(output, blocklist),
             Self::Csv => write_csv(output, blocklist),
-            Self::Misp => write_json(
-                output,
-                &MispEvent::new(&blocklist.summary, context).add_entries(blocklist, context),
-            ),
+            Self::Misp => MispEvent::write_with_deletions(output, blocklist, &[], context),
             Self::Nftables => nftables::write_script(output, blocklist, context),
             Self::Routeros => routeros::write_script(output, blocklist, context),
             Self::Bird => bird::write_blackhole_routes(output, blocklist),

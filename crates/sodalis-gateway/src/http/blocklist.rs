@@ -11,7 +11,8 @@ use axum::response::{IntoResponse, Response};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{
-    AllowlistEntry, AllowlistRequest, Blocklist, Format, FormatContext, MispEvent, parse_prefix,
+    AllowlistEntry, AllowlistRequest, Blocklist, Format, FormatContext, MispDeletion, MispEvent,
+    parse_prefix,
 };
 use sodalis_protocol::Digest;
 use tokio::sync::Mutex;
@@ -27,6 +28,8 @@ use crate::blocklist::AllowlistError;
 
 /// How long a request waits for a restarted gateway's list. A bouncer exits if its first one fails.
 pub const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const LOADING_MESSAGE: &str = "the gateway is still reading its ledger, or catching up";
 
@@ -48,6 +51,8 @@ struct RenderingKey {
     format: Format,
     /// The current second, if the format states it.
     second: Option<i64>,
+    /// Empty, except in the MISP feed.
+    deletions: Arc<[MispDeletion]>,
 }
 
 #[derive(Clone)]
@@ -106,14 +111,39 @@ impl Api {
         blocklist.ok_or_else(|| ApiError::from_unavailability(cause))
     }
 
-    async fn render_blocklist(&self, filter: Filter, format: Format) -> ApiResult<Response> {
-        let blocklist = self.load_known_blocklist().await?;
+    /// Returns none while the store fails or hangs, so that the feed still has the current entries.
+    async fn record_misp_feed(&self, blocklist: Arc<Blocklist>) -> Vec<MispDeletion> {
+        let record_feed = async {
+            let (guard, store) =
+                (self.lookup_lock.clone().lock_owned().await, self.frontend.store.clone());
+            self.frontend
+                .gateway
+                .host
+                .run_blocking(move || (store.record_misp_feed(&blocklist), guard))
+                .await
+                .0
+        };
+        let result = tokio::time::timeout(STORE_TIMEOUT, record_feed).await;
+        let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        result
+            .inspect_err(|error| tracing::warn!("the MISP feed lacks its deletions: {error:#}"))
+            .unwrap_or_default()
+    }
+
+    async fn render_blocklist(
+        &self,
+        blocklist: Arc<Blocklist>,
+        filter: Filter,
+        format: Format,
+        deletions: Vec<MispDeletion>,
+    ) -> ApiResult<Response> {
         let second = self.frontend.gateway.get_time().as_second();
         let key = RenderingKey {
             blocklist: BlocklistIdentity(Arc::downgrade(&blocklist)),
             filter: filter.clone(),
             format,
             second: format.has_timeouts().then_some(second),
+            deletions: deletions.into(),
         };
         let rendering = match self.renderings.in_use.find_value(&key) {
             Some(rendering) => rendering,
@@ -161,10 +191,13 @@ fn render_selection(
 ) -> Rendering {
     let (Filter { policy, range }, format) = (&key.filter, key.format);
     let selected = frontend.blocklist.selections.select_entries(policy, *range, blocklist);
-    let summary = selected.summary.clone();
+    let (summary, deletions) = (selected.summary.clone(), key.deletions.clone());
     let mut rendering = Rendering::new(size_of_val(&*selected.entries), move |output| {
         let context = FormatContext { now, ..frontend.blocklist.get_format_context() };
-        format.write_blocklist(output, &selected, context)
+        match format {
+            Format::Misp => MispEvent::write_with_deletions(output, &selected, &deletions, context),
+            _ => format.write_blocklist(output, &selected, context),
+        }
     });
     // The summary changes with every modification of an entry.
     let version = format!("{summary:?} {:?}", key.second);
@@ -183,7 +216,7 @@ pub async fn get_blocklist(
 ) -> ApiResult<Response> {
     (filter.policy.max_entries, filter.policy.enforce) = (query.max_entries, query.enforce);
     query.format.restrict_actions(&mut filter.policy).map_err(ApiError::from_invalid_request)?;
-    api.render_blocklist(filter, query.format).await
+    api.render_blocklist(api.load_known_blocklist().await?, filter, query.format, Vec::new()).await
 }
 
 pub async fn search_entries(
@@ -212,7 +245,9 @@ pub async fn get_misp_file(
         Ok(([("etag", entity_tag)], Json(event.into_manifest())).into_response())
     } else if file_name == MispEvent::format_file_name(api.frontend.blocklist.get_format_context())
     {
-        api.render_blocklist(Filter::default(), Format::Misp).await
+        let blocklist = api.load_known_blocklist().await?;
+        let deletions = api.record_misp_feed(blocklist.clone()).await;
+        api.render_blocklist(blocklist, Filter::default(), Format::Misp, deletions).await
     } else {
         Err(ApiError::from_missing_resource(format!("the MISP feed has no file {file_name:?}")))
     }

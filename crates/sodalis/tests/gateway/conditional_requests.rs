@@ -77,3 +77,40 @@ fn misp_timestamps_advance_exactly_with_a_modification() {
     gateway.run_command("allowlist add 11.0.2.1 --reason customer").unwrap();
     assert!(fetch_misp_timestamps(&gateway)[0] > second[0]);
 }
+
+#[test]
+fn misp_feed_deletes_the_attributes_that_it_has_served_also_after_a_restart() {
+    let fetch_attributes = |gateway: &TestGateway| {
+        let manifest = gateway.fetch_json("/v1/misp/manifest.json");
+        let uuid = manifest.as_object().unwrap().keys().next().unwrap();
+        let event = gateway.fetch_json(&format!("/v1/misp/{uuid}.json"));
+        let attributes = event["Event"]["Attribute"].as_array().unwrap().iter();
+        Vec::from_iter(
+            attributes.map(|it| format!("{} {} {}", it["value"], it["deleted"], it["to_ids"])),
+        )
+    };
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_sources(create_scanners(2));
+    let listed_second = fetch_misp_timestamps(&gateway)[1];
+    // No fetch sees the third scanner.
+    let epoch = gateway.publish_sources(create_scanners(3));
+    for host in ["11.0.0.1", "11.0.2.1"] {
+        gateway.run_command(&format!("allowlist add {host} --reason customer")).unwrap();
+    }
+    gateway.set_time(epoch, 5);
+    let gateway = gateway.restart_gateway("blocklist.enforce = true");
+    assert_eq!(
+        fetch_attributes(&gateway),
+        [r#""11.0.1.1" false true"#, r#""11.0.0.1" true false"#]
+    );
+    let deleted_second = fetch_misp_timestamps(&gateway)[2];
+    assert!(deleted_second > listed_second);
+    assert!(!gateway.fetch_text("/v1/blocklist?format=misp").contains("11.0.0.1"));
+
+    gateway.run_command("allowlist remove 11.0.0.1").unwrap();
+    assert_eq!(
+        fetch_attributes(&gateway),
+        [r#""11.0.0.1" false true"#, r#""11.0.1.1" false true"#]
+    );
+    assert!(fetch_misp_timestamps(&gateway)[1] > deleted_second);
+}

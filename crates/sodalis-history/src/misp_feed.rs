@@ -1,0 +1,49 @@
+//! The attributes that the MISP feed has served. MISP keeps one until the feed marks it as deleted.
+
+use anyhow::Result;
+use ipnet::IpNet;
+use sodalis_blocklist::{Blocklist, MispDeletion, join_sorted};
+
+use crate::Store;
+use crate::tables::{read_sequence, write_sequence};
+
+const SEQUENCE_NAME: &str = "misp attributes";
+/// A deletion is repeated for this long, so that it reaches each of several instances that fetch daily.
+const DELETION_RETENTION_SECONDS: u32 = 2 * 86_400;
+/// Beyond it, the oldest deletions end early. The newest ones are always served.
+const MAX_DELETION_COUNT: usize = 200_000;
+
+/// A prefix, and the Unix second of its deletion.
+type Row = (IpNet, Option<u32>);
+
+impl Store {
+    /// Records that the feed serves `blocklist`, and returns the attributes that it must delete.
+    pub fn record_misp_feed(&self, blocklist: &Blocklist) -> Result<Vec<MispDeletion>> {
+        let stored =
+            self.database.read_snapshot(|snapshot| read_sequence(snapshot, SEQUENCE_NAME))?;
+        let rows = update_rows(&stored, blocklist);
+        if rows != stored {
+            (self.database).commit_change(|transaction| {
+                write_sequence(transaction, SEQUENCE_NAME, rows.iter())
+            })?;
+        }
+        let deletions = rows.into_iter().filter_map(|(prefix, second)| Some((prefix, second?)));
+        Ok(deletions.map(|(prefix, second)| MispDeletion { prefix, second }).collect())
+    }
+}
+
+fn update_rows(stored: &[Row], blocklist: &Blocklist) -> Vec<Row> {
+    let second = blocklist.summary.modified_second.unwrap_or_default();
+    let pairs = join_sorted(stored, blocklist.list_prefixes(), |row| row.0, |&prefix| prefix);
+    let mut rows = Vec::from_iter(pairs.filter_map(|pair| match pair {
+        (_, Some(prefix)) => Some((prefix, None)),
+        (old, None) => old.map(|&(prefix, deletion)| (prefix, deletion.or(Some(second)))),
+    }));
+    let mut seconds = Vec::from_iter(rows.iter().filter_map(|row| row.1));
+    let mut min_second = second.saturating_sub(DELETION_RETENTION_SECONDS);
+    if let Some(excess_count) = seconds.len().checked_sub(MAX_DELETION_COUNT) {
+        min_second = min_second.max(*seconds.select_nth_unstable(excess_count).1);
+    }
+    rows.retain(|row| row.1.is_none_or(|deletion| deletion >= min_second));
+    rows
+}
