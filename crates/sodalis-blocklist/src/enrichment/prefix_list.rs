@@ -26,6 +26,10 @@ pub(super) fn read_prefix_list(path: &Path) -> anyhow::Result<Vec<IpNet>> {
 }
 
 fn parse_prefix_list(text: &str) -> anyhow::Result<Vec<IpNet>> {
+    ensure!(
+        !text.trim().is_empty(),
+        "it is empty, as after a failed download; if the list has no entries, put a # comment in it"
+    );
     let mut prefixes = Vec::new();
     if text.trim_start().starts_with(['{', '[']) {
         for value in serde_json::Deserializer::from_str(text).into_iter() {
@@ -74,10 +78,11 @@ fn join_ranges(line: &str) -> String {
     let line = line.replace(['\u{2013}', '\u{2014}'], "-");
     let is_address = |word: Option<&str>| word.is_some_and(|word| word.parse::<IpAddr>().is_ok());
     let mut parts = line.split('-');
-    let first_part = parts.next().unwrap_or_default().to_owned();
-    parts.fold(first_part, |mut joined, part| {
-        let is_range = is_address(joined.trim_end().rsplit(is_separator).next())
+    let mut previous = parts.next().unwrap_or_default();
+    parts.fold(previous.to_owned(), |mut joined, part| {
+        let is_range = is_address(previous.trim_end().rsplit(is_separator).next())
             && is_address(part.trim_start().split(is_separator).next());
+        previous = part;
         if is_range {
             joined.truncate(joined.trim_end().len());
         }
@@ -198,6 +203,7 @@ mod tests {
             ("2a00::1::/64", "is not an IP address"),
             ("45.1.2.3,45.1.2.9", "or write 45.1.2.3-45.1.2.9"),
             ("45.1.2.3\nscanner.example", "line 2, \"scanner.example\": it has no IP address"),
+            ("\r\n", "it is empty"),
             ("<html>Not found</html>", "no IP address or prefix"),
             ("{\"error\": \"quota\"}", "no string in the JSON"),
             ("[\"45.1.2.3\", ", "it starts like JSON: EOF"),
