@@ -5,14 +5,15 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
-use sodalis_host::{ReloadSignal, SystemHost, list_changed_keys, log_reload};
-use sodalis_net::http::{accept_connections, create_monitoring_router};
+use sodalis_host::{ReloadSignal, SystemHost, list_changed_keys, log_reload, parse_file};
+use sodalis_ledger::{VersionStore, wait_for_unsupported_version};
+use sodalis_net::http::{accept_connections, create_health_router, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
 
 use super::{
-    ApprovalFollower, Collector, CollectorConfig, CollectorSettings, Uplink, VersionFollower,
+    ApprovalFollower, Collector, CollectorConfig, CollectorSettings, Uplink,
     register_health_metrics,
 };
 
@@ -21,7 +22,14 @@ pub async fn run_collector(config_path: &Path) -> anyhow::Result<()> {
     let reload_signal = ReloadSignal::install_handler()?;
     let config = CollectorConfig::read_file(config_path)?;
     let host = SystemHost::open_directory(&config.data_directory)?;
-    let versions = VersionFollower::open_on_host(host.clone(), config.consortium.clone())?;
+    let installed = parse_file(&config.consortium, str::parse)?;
+    let versions = VersionStore::open_on_host(host.clone(), installed).with_context(|| {
+        format!(
+            "cannot use {} with {}",
+            config.consortium.display(),
+            config.data_directory.display()
+        )
+    })?;
     let consortium = versions.watch_consortium();
     let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)
         .with_context(|| {
@@ -60,19 +68,26 @@ pub async fn run_collector(config_path: &Path) -> anyhow::Result<()> {
         vec![(name.clone(), health)]
     });
     let health_client = Client::new(transport.clone());
-    let monitoring = create_monitoring_router(registry, move || {
+    let check_health = move || {
         health_client.check_expiry().map_err(|error| error.to_string())?;
         health_uplink.check_connection()
-    });
+    };
+    // The metrics have no access control, and hint at the member's traffic.
+    let monitoring = match config.http_listen.ip().is_loopback() {
+        true => create_monitoring_router(registry, check_health),
+        false => create_health_router(check_health),
+    };
 
     tracing::info!(%party, listen = ?collector.get_addresses(), "collector started");
     let (client, gateway) =
-        (Client::new(transport), Peer { party, address: config.gateway.clone() });
+        (Client::new(transport.clone()), Peer { party, address: config.gateway.clone() });
     tokio::select! {
         replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
+        unsupported = wait_for_unsupported_version(versions.watch_consortium(), &transport) => Err(unsupported.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
+        never = versions.follow_installed_file(&config.consortium) => match never {},
         never = follow_reloads(reload_signal, config_path, &config, &collector) => match never {},
-        never = versions.follow_files() => match never {},
+        never = versions.store_changes() => match never {},
         never = approvals.follow_files(host, drop) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
     }

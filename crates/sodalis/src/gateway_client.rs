@@ -1,7 +1,7 @@
 //! Calls the HTTP API of the gateway that a configuration file describes.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -27,8 +27,8 @@ pub struct GatewayArguments {
 }
 
 impl GatewayArguments {
-    pub fn read_config(&self) -> anyhow::Result<GatewayConfig> {
-        GatewayConfig::read_file(&self.config)
+    pub fn get_config_path(&self) -> &Path {
+        &self.config
     }
 
     /// Sends `body` as JSON, and returns the decoded response or the gateway's error.
@@ -38,7 +38,7 @@ impl GatewayArguments {
         path: &str,
         body: Option<&impl Serialize>,
     ) -> anyhow::Result<T> {
-        let config = self.read_config()?;
+        let config = GatewayConfig::read_file(&self.config)?;
         Ok(send_request(&config, method, path, body)?.with_config().read_json()?)
     }
 

@@ -2,7 +2,8 @@
 
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::FetchShares;
-use sodalis_protocol::config::{Proposal, SubmitProposal};
+use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint};
+use sodalis_protocol::config::{Approvals, Proposal, ReportApprovals, SubmitProposal};
 
 use super::*;
 
@@ -184,6 +185,17 @@ fn successor_fetches_no_component_of_its_predecessor() {
     });
 }
 
+async fn report_approvals(cluster: &Cluster, gateways: &[Arc<Machine>], approvals: &Approvals) {
+    for gateway in gateways {
+        let client = gateway.get_process().unwrap().create_client();
+        for node in list_nodes(cluster, &[GroupId::A, GroupId::B]) {
+            let peer = Peer { party: node.identity.party.clone(), address: node.address.clone() };
+            let request = ReportApprovals(approvals.clone());
+            client.call_rpc(&peer, &request, Duration::from_secs(1)).await.unwrap();
+        }
+    }
+}
+
 /// Group c is lost at an instant around the agreement. The operators have signed rival proposals before.
 #[test]
 fn checkpoint_gives_a_lost_group_of_three_a_successor() {
@@ -205,8 +217,14 @@ fn checkpoint_gives_a_lost_group_of_three_a_successor() {
             cluster.nodes.c.iter().for_each(|node| restore_ledger(node, &Backup::new()));
             sleep(Duration::from_secs(60)).await;
             let expected = cluster.list_results(&cluster.gateways[0]);
+            let approvals =
+                Approvals::from_version(&handover.configuration, Some(history.get_latest()));
             let request =
                 ProposeCheckpoint { proposal: Some(handover.into()), ..Default::default() };
+            report_approvals(&cluster, &cluster.gateways[..3], &approvals).await;
+            let error = cluster.try_recovery(&survivors, request.clone()).await.unwrap_err();
+            assert!(error.to_string().contains("3 of the 4 required members"), "{error}");
+            report_approvals(&cluster, &cluster.gateways[3..4], &approvals).await;
             let checkpoint = cluster.recover_ledger(&survivors, request).await;
             cluster.wait_for_result(checkpoint.resume_epoch + 12).await;
             let history = cluster.get_consortium();
@@ -215,5 +233,40 @@ fn checkpoint_gives_a_lost_group_of_three_a_successor() {
             cluster.nodes.c.iter().for_each(Machine::start_process);
             check_continuation(&cluster, &cluster.gateways[0], &expected).await;
         });
+    });
+}
+
+#[test]
+fn remaining_group_that_is_down_from_its_signature_until_the_handover_has_started_rejoins() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 2).await;
+        let (survivors, history) = ([GroupId::A, GroupId::B], cluster.get_consortium());
+        cluster.nodes.c.iter().for_each(|node| restore_ledger(node, &Backup::new()));
+        sleep(Duration::from_secs(60)).await;
+        let expected = cluster.list_results(&cluster.gateways[0]);
+        let handover = create_handover(&cluster, &survivors);
+        let approvals =
+            Approvals::from_version(&handover.configuration, Some(history.get_latest()));
+        report_approvals(&cluster, &cluster.gateways, &approvals).await;
+        let request = ProposeCheckpoint { proposal: Some(handover.into()), ..Default::default() };
+        let checkpoint = cluster.propose_checkpoint(&survivors, request).await.unwrap();
+        for group in survivors {
+            cluster.call_as_operator(group, AcceptCheckpoint(checkpoint.clone())).await.unwrap();
+        }
+        cluster.nodes.b.iter().for_each(|node| node.cut_power());
+        let signatures = cluster.sign_checkpoint(&survivors, &checkpoint);
+        cluster
+            .call_as_operator(GroupId::A, ApplyCheckpoint(checkpoint, signatures))
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let history = cluster.get_consortium();
+        cluster.nodes.c.iter().for_each(|node| cluster.install_consortium(node, &history));
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        sleep(Duration::from_secs(170)).await;
+        assert!(history.get_latest().first_epoch < cluster.get_current_epoch());
+        cluster.nodes.b.iter().for_each(Machine::start_process);
+        check_continuation(&cluster, &cluster.gateways[0], &expected).await;
     });
 }

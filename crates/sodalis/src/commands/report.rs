@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
+use sodalis_gateway::GatewayConfig;
 use sodalis_history::{Ranking, Series};
 use ureq::http::Method;
 
@@ -34,13 +35,10 @@ fn check_time(text: &str) -> anyhow::Result<String> {
 }
 
 pub fn run_command(Arguments { since, until, output, gateway }: Arguments) -> anyhow::Result<()> {
-    fn fetch_json<T: DeserializeOwned>(
-        config: &sodalis_gateway::GatewayConfig,
-        path: String,
-    ) -> anyhow::Result<T> {
+    fn fetch_json<T: DeserializeOwned>(config: &GatewayConfig, path: String) -> anyhow::Result<T> {
         Ok(send_request(config, Method::GET, &path, None::<&()>)?.with_config().read_json()?)
     }
-    let config = gateway.read_config()?;
+    let config = GatewayConfig::read_file(gateway.get_config_path())?;
     let period = serde_urlencoded::to_string([("since", Some(since)), ("until", until)])?;
     let total: Series = fetch_json(&config, format!("/v1/trends?{period}"))?;
     // Every part gets the same whole hours or days.
