@@ -30,6 +30,7 @@ mod own_floods;
 mod own_sources;
 mod policy_model;
 mod receivers;
+mod reloads;
 #[path = "../common/requirements.rs"]
 mod requirements;
 mod restarts;
@@ -37,4 +38,7 @@ mod results;
 mod routers;
 mod stored_formats;
 mod support;
+mod trends;
+#[path = "../common/unit_commands.rs"]
+mod unit_commands;
 mod webhook_retries;
