@@ -48,7 +48,7 @@ reserved, and is handed out evenly over the window's epochs. The report is marke
 | 86,400 s | 5.4 | 7,195 |
 
 With the hourly window, a test releases 300 of 300 scanners of 150 packets a second within three hours, and none of 100 clients that retry 1 to 4 dead addresses at all 40 members.
-REALTRAFFIC
+The recorded campus traffic of [the flood detector's journal](flood-detector.md), which lasts 130 minutes, gives no innocent source a vote with that window either.
 
 ## The absence leak
 

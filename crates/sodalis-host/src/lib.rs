@@ -9,9 +9,11 @@ mod config_file;
 mod cpu_share;
 mod disk;
 mod duration;
+mod file_watch;
 mod json_file;
 mod list_file;
 mod private_file;
+mod reload;
 mod signals;
 mod system;
 mod time;
@@ -32,10 +34,12 @@ pub use disk::{
     lock_directory, write_durably,
 };
 pub use duration::parse_duration;
+pub use file_watch::watch_files;
 pub use json_file::{decode_json_file, read_json_file, write_json_file};
 pub use list_file::{read_list_file, read_settings_file, split_list};
 pub use private_file::{IfExists, write_private_file};
-pub use signals::wait_for_termination;
+pub use reload::{list_changed_keys, log_reload};
+pub use signals::{ReloadSignal, Termination, wait_for_termination};
 pub use system::{SystemHost, get_compute_thread_count, get_unix_millis, start_compute_threads};
 pub use time::parse_time;
 pub use time_slice::shorten_time_slice;

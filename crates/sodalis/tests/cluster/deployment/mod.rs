@@ -377,20 +377,20 @@ fn follow_guide(waits_for_versions: bool) {
         deployment.wait_for_latest_version();
     }
     deployment.maintain_group();
-    deployment.remove_group();
     if waits_for_versions {
+        deployment.remove_group();
         deployment.wait_for_latest_version();
         deployment.kill_group(deployment.operators[3]);
-    }
-    deployment.add_group();
-    if waits_for_versions {
+        deployment.add_group();
         deployment.start_new_group(deployment.operators[3]);
-    }
-    deployment.replace_group();
-    if waits_for_versions {
+        deployment.replace_group();
         deployment.start_new_group(deployment.operators[2]);
         // Results now need both new operators.
         deployment.kill_group(deployment.operators[1]);
+    } else {
+        deployment.replace_group();
+        deployment.remove_group();
+        deployment.add_group_too_early();
     }
     deployment.wait_for_all_members(deployment.get_current_epoch());
     for epoch in (first_epoch.0..deployment.get_current_epoch().0).map(Epoch) {
