@@ -5,13 +5,17 @@ use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rayon::prelude::*;
+use sodalis_aggregator::peer_api::DeliverMessages;
+use sodalis_mpc::MessageKind;
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{GroupId, GroupSet};
+use sodalis_protocol::{GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::group_faults::GroupFault;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
-use sodalis_simulation::world::{Conditions, run_simulation};
+use sodalis_simulation::world::{Conditions, World, run_simulation};
 
 /// Each node has the load that 40 members put on one of 8.
 const SHAPE: ClusterShape = ClusterShape { member_count: 15, ..ClusterShape::SMALLEST };
@@ -184,6 +188,60 @@ fn healthy_epoch_of_400_members_is_not_taken_for_a_fault() {
             assert_eq!(report.violations, [""; 0], "link_rate={link_rate}");
         },
     );
+}
+
+/// Starts four groups of three nodes, on the links that the sizing guide asks for.
+fn start_sized_cluster(world: &World, member_count: usize, layout_size: LayoutSize) -> Cluster {
+    world.set_groups(GroupSet::FOUR);
+    let (shape, options) = (
+        ClusterShape { member_count, ..SHAPE },
+        ClusterOptions { layout_size, has_collectors: false },
+    );
+    let cluster = Cluster::start_with_capacity(world, shape, options);
+    for machine in world.list_machines() {
+        machine.conditions.send_modify(|it| it.link_mbit_per_second = Some(2_000.0));
+    }
+    cluster
+}
+
+#[test]
+#[ignore = "extended: 40 members with the default layout take a minute"]
+fn result_of_40_members_is_in_time_at_short_and_long_round_trips() {
+    [(20, 1_200), (150, 3_000)].into_par_iter().for_each(|(round_trip_ms, limit_ms)| {
+        let report = run_simulation(0, async |world| {
+            world.set_round_trip_time(Duration::from_millis(round_trip_ms));
+            let cluster = start_sized_cluster(&world, 40, LayoutSize::Full);
+            let label = format!("round trips of {round_trip_ms} ms");
+            let [_, latencies @ ..] = measure_latencies::<4>(&cluster, &label).await;
+            check_limit(latencies.into_iter().max().unwrap(), limit_ms);
+            cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
+        });
+        assert_eq!(report.violations, [""; 0], "round_trip_ms={round_trip_ms}");
+    });
+}
+
+/// Group c lets each of its triples compute all gates of the roots, and then withholds its reports.
+/// So the other groups do nearly all their work three times.
+#[test]
+#[ignore = "extended: 400 members take minutes"]
+fn group_that_stalls_after_the_root_fails_no_epoch_of_400_members() {
+    let report = run_simulation(0, async |world| {
+        let cluster = start_sized_cluster(&world, 400, LayoutSize::Large);
+        let [latency] = measure_latencies(&cluster, "healthy").await;
+        check_limit(latency, 6_000);
+        world.set_interceptor(|envelope, message| {
+            let is_report = |payload: &Bytes| {
+                MessageKind::parse_header(payload) == Some(MessageKind::WordReport)
+            };
+            let is_withheld = envelope.method == DeliverMessages::METHOD
+                && envelope.sender.identity.party == Party::Group(GroupId::C)
+                && message.attachments.iter().any(is_report);
+            Duration::from_secs(if is_withheld { 60 } else { 0 })
+        });
+        measure_latencies::<4>(&cluster, "stalling group").await;
+        cluster.check_promises(TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 5).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
 
 #[test]

@@ -12,7 +12,11 @@ use super::gates::{Outputs, Step, Term, WordLayer};
 use super::power_sums::Locators;
 use super::shares::SharedWords;
 use crate::bits::{repeat_bits, transpose_square};
+use crate::kernel::{InstructionSet, dispatch};
 use crate::{Kernel, SecretBits};
+
+/// The members whose words are being loaded while one member's are copied.
+const PREFETCH_DISTANCE: usize = 4;
 
 /// The cells are the bits of the rows.
 #[derive(Clone, Copy)]
@@ -58,6 +62,20 @@ impl MaskedRows<'_> {
         })
     }
 
+    /// Each member's words are a separate allocation, which the processor does not prefetch by itself.
+    fn prefetch_member(
+        &self,
+        kernel: Kernel,
+        member: usize,
+        component_index: usize,
+        words: &Range<usize>,
+    ) {
+        let Some((masks, rows)) = self.masks.get(member).zip(self.rows.get(member)) else { return };
+        let mask = &masks.get_component(component_index)[words.start / self.row_bit_count];
+        let lines = rows.get_component(component_index)[words.clone()].iter().step_by(8);
+        dispatch!(kernel, |isa| lines.chain([mask]).for_each(|word| isa.prefetch_line(word)));
+    }
+
     /// A member's term has a pair for each row within a word. The row is moved to the lowest bits, and
     /// its mask to the row's position, so that their product is the masked row in that position.
     fn list_terms(&self, kernel: Kernel, words: Range<usize>) -> Vec<Term> {
@@ -65,8 +83,10 @@ impl MaskedRows<'_> {
         let shifts = (0..64).step_by(self.row_bit_count);
         let part_count = self.rows.len() * shifts.len() * 2;
         let factors = SharedWords::from_fn(part_count, |component_index, factors| {
-            let members = self.masks.iter().zip(self.rows);
-            for ((masks, rows), pairs) in members.zip(factors.chunks_mut(2 * shifts.len())) {
+            let members =
+                self.masks.iter().zip(self.rows).zip(factors.chunks_mut(2 * shifts.len()));
+            for (member, ((masks, rows), pairs)) in members.enumerate() {
+                self.prefetch_member(kernel, member + PREFETCH_DISTANCE, component_index, &words);
                 let [mut mask_words, mut row_words] = [WordRow::ZERO.0; 2];
                 let masks = masks.get_component(component_index);
                 repeat_bits(masks, self.row_bit_count, words.start, &mut mask_words[..words.len()]);

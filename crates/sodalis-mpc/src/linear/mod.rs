@@ -1,32 +1,30 @@
 //! The linear merge: a test for "at least `k` votes" whose traffic does not grow with the members.
 //!
-//! Each member has a public random locator in GF(2^64). The power sums of the voters' locators are
+//! Each member has a public random locator in GF(2^64). Sums of functions of the voters' locators are
 //! linear in the votes, so each party computes its shares of them alone. A fixed polynomial in those
 //! sums is zero below `k` votes, and otherwise almost never. Times a secret random word, that is
 //! the cell's *check*, which may be opened. This module has the arithmetic, and sends no messages.
 
 mod extension;
 mod field;
+mod fractions;
 mod gates;
 mod masked_sums;
-mod polynomial;
 mod power_sums;
 pub(crate) mod proof;
 mod shares;
 mod supply;
 #[cfg(test)]
 mod tests;
-mod three_votes;
 mod threshold_test;
 
 pub(crate) use field::{ROW_LENGTH, WordRow};
 pub(crate) use gates::{Continuation, Step, WordLayer};
 pub(crate) use masked_sums::MaskedRows;
-pub(crate) use polynomial::{ThresholdPolynomial, count_word_gates};
 pub(crate) use power_sums::Locators;
 pub(crate) use shares::{RandomSource, SharedWords};
 pub(crate) use supply::{CellSupply, PreparedChunk, SumPads, VotePads};
-pub(crate) use threshold_test::ThresholdTest;
+pub(crate) use threshold_test::{ThresholdTest, count_word_gates};
 
 use crate::kernel::{Kernel, dispatch};
 use crate::proof::Element;

@@ -48,12 +48,18 @@ impl ProductWeights {
         let mut lane_factors = list_power_factors(isa, gamma, shift, bit_count);
         let output_weights = expand_tensor(isa, &lane_factors.split_off(LANE_BIT_COUNT));
         let mut rows = Vec::with_capacity(layer.count_product_rows());
+        let subset_sums = match &layer.outputs {
+            Outputs::Blocks(_) => Vec::new(),
+            Outputs::LocatorBits { .. } => {
+                list_subset_sums(&output_weights[..layer.count_outputs()])
+            }
+        };
         for (index, term) in layer.terms.iter().enumerate() {
             let member_weight;
             let weights = match &layer.outputs {
                 Outputs::Blocks(_) => &output_weights[index * row_count..][..row_count],
                 Outputs::LocatorBits { locators, .. } => {
-                    let powers = locators.list_powers(index).zip(output_weights.as_chunks().0);
+                    let powers = locators.list_powers(index).zip(subset_sums.as_chunks().0);
                     member_weight = [powers.fold(Element::ZERO, |sum, (power, weights)| {
                         sum + sum_selected(weights, power)
                     })];
@@ -66,14 +72,22 @@ impl ProductWeights {
     }
 }
 
-/// Returns the sum of the `weights` at the set bits of the public word `selection`.
-fn sum_selected(weights: &[Element; 64], mut selection: u64) -> Element {
-    let mut sum = Element::ZERO;
-    while selection != 0 {
-        sum = sum + weights[selection.trailing_zeros() as usize];
-        selection &= selection - 1;
-    }
-    sum
+/// Returns the 16 subset sums of every four `weights`.
+fn list_subset_sums(weights: &[Element]) -> Vec<[Element; 16]> {
+    let add_subsets = |weights: &[Element; 4]| {
+        let mut sums = [Element::ZERO; 16];
+        for subset in 1..16_usize {
+            sums[subset] = sums[subset & (subset - 1)] + weights[subset.trailing_zeros() as usize];
+        }
+        sums
+    };
+    weights.as_chunks().0.iter().map(add_subsets).collect()
+}
+
+/// Returns the sum of the weights at the set bits of the public word `selection`.
+fn sum_selected(subset_sums: &[[Element; 16]; 16], selection: u64) -> Element {
+    let select_sum = |index: usize| subset_sums[index][(selection >> (4 * index)) as usize % 16];
+    (0..16).fold(Element::ZERO, |sum, index| sum + select_sum(index))
 }
 
 /// Passes each message to `send_message`, which returns its challenge. `masks` hide the last

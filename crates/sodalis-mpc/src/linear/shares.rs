@@ -80,45 +80,6 @@ impl SharedWords {
         ))
     }
 
-    /// Multiplies each row by the public `factors`.
-    pub fn scale_rows(&self, kernel: Kernel, factors: &WordRow) -> Self {
-        dispatch!(kernel, |isa| isa.run(
-            #[inline(always)]
-            || self.combine_rows(
-                self,
-                #[inline(always)]
-                |row, _| multiply_rows(isa, row, factors)
-            )
-        ))
-    }
-
-    /// Returns the sum of each `block_length` consecutive words, after it has squared them if
-    /// `is_squared`, and multiplied each row by the public `factors`.
-    pub fn sum_blocks(
-        &self,
-        kernel: Kernel,
-        is_squared: bool,
-        factors: &WordRow,
-        block_length: usize,
-    ) -> Self {
-        Self::from_fn(self.count_rows() / block_length, |component_index, sums| {
-            dispatch!(kernel, |isa| isa.run(
-                #[inline(always)]
-                || {
-                    for (row_index, row) in self.get_component(component_index).iter().enumerate() {
-                        let row = if is_squared { &multiply_rows(isa, row, row) } else { row };
-                        add_block_sums(
-                            sums,
-                            row_index,
-                            &multiply_rows(isa, row, factors),
-                            block_length,
-                        );
-                    }
-                }
-            ));
-        })
-    }
-
     #[inline(always)]
     fn combine_rows(&self, other: &Self, combine: impl Fn(&WordRow, &WordRow) -> WordRow) -> Self {
         let mut components = [(); 2].map(|()| Vec::with_capacity(self.count_rows()));

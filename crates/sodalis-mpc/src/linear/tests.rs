@@ -74,20 +74,28 @@ fn every_kernel_sums_the_powers_of_the_voters() {
 }
 
 #[test]
-fn three_vote_test_is_zero_below_three_voters_for_any_locators() {
-    let mut rng = StdRng::seed_from_u64(4);
-    let random: [u64; 6] = rng.random();
-    let locators = [&random[..], &[0, 1, 1, random[0]]].concat();
-    let terms = three_votes::list_terms(Kernel::detect_fastest(), locators.clone());
-    for voters in 0..1_u64 << locators.len() {
-        let [sum, cubic_sum, fraction_sum] = terms.each_ref().map(|terms| {
-            crate::bits::list_set_bits(&[voters]).fold(0, |sum, member| sum ^ terms[member])
-        });
-        let square = multiply_reference(sum, sum);
-        let value =
-            multiply_reference(fraction_sum, multiply_reference(sum, square) ^ cubic_sum) ^ square;
-        if voters.count_ones() < 3 || voters >> random.len() == 0 {
-            assert_eq!(value == 0, voters.count_ones() < 3, "voters={voters:b}");
+fn polynomial_is_zero_below_the_threshold_for_any_locators() {
+    let (kernel, mut rng) = (Kernel::detect_fastest(), StdRng::seed_from_u64(4));
+    for threshold in 2..=8 {
+        let random = Vec::from_iter((0..threshold + 2).map(|_| rng.random()));
+        let locators = [&random[..], &[0, 1, 1, random[0]]].concat();
+        let terms = fractions::list_fractions(kernel, &locators, threshold);
+        let coefficients = fractions::list_coefficients(kernel, threshold);
+        for voters in 0..1_u64 << locators.len() {
+            // Each step substitutes the sum of the highest index.
+            let value = terms.iter().rev().fold(coefficients.clone(), |coefficients, terms| {
+                let members = crate::bits::list_set_bits(std::slice::from_ref(&voters));
+                let sum = members.fold(0, |sum, member| sum ^ terms[member]);
+                let (low, high) = coefficients.split_at(coefficients.len() / 2);
+                low.iter()
+                    .zip(high)
+                    .map(|(low, &high)| low ^ multiply_reference(high, sum))
+                    .collect()
+            });
+            let is_below = (voters.count_ones() as usize) < threshold;
+            if is_below || voters >> random.len() == 0 {
+                assert_eq!(value == [0], is_below, "threshold={threshold}, voters={voters:b}");
+            }
         }
     }
 }
@@ -97,6 +105,6 @@ fn gate_counts_match_the_documentation() {
     let counts: Vec<_> = (1..=9).map(count_word_gates).collect();
     assert_eq!(
         counts,
-        [None, Some(2), Some(3), Some(6), Some(10), Some(18), Some(30), Some(51), None]
+        [None, Some(2), Some(3), Some(4), Some(5), Some(8), Some(15), Some(30), None]
     );
 }

@@ -10,7 +10,7 @@ use super::opening::{OpeningKinds, PendingOpening};
 use crate::keys::{KEY_LENGTH, Key, MaskGenerator};
 use crate::linear::{
     CellSupply, Locators, MaskedRows, PreparedChunk, ROW_LENGTH, RandomSource, SharedWords, Step,
-    SumPads, ThresholdPolynomial, ThresholdTest, VotePads, WordRow,
+    SumPads, ThresholdTest, VotePads, WordRow,
 };
 use crate::message::decode_values;
 use crate::{Channel, InputRange, MpcError, SecretBits};
@@ -64,8 +64,8 @@ impl<C: Channel> Session<C> {
     pub(crate) async fn check_blocks(&mut self, job: CheckJob<'_>) -> Result<SecretBits, MpcError> {
         let CheckJob { read_votes, member_count, cell_count, threshold, block_length } = job;
         let (kernel, coin) = (self.kernel, self.begin_checks().await?);
-        let (test, locators) =
-            &ThresholdTest::new(kernel, coin, member_count, threshold, block_length);
+        let test = &ThresholdTest::new(kernel, coin, threshold, block_length);
+        let locators = test.derive_locators(coin, member_count);
         assert!(cell_count.is_multiple_of(block_length), "the last block is partial");
         let (random, chunks) =
             (self.create_random_source().await?, split_chunks(cell_count, CHUNK_WORD_COUNT));
@@ -97,9 +97,8 @@ impl<C: Channel> Session<C> {
         let MaskedRows { row_count, row_bit_count, .. } = rows;
         assert!(row_bit_count == 64 && row_count.is_multiple_of(ROW_LENGTH), "a chunk is partial");
         let (kernel, coin) = (self.kernel, self.begin_checks().await?);
-        let (test, locators) =
-            ThresholdTest::new(kernel, coin, rows.rows.len(), threshold, row_bit_count);
-        let (test, locators) = (&test, &Arc::new(locators));
+        let test = &ThresholdTest::new(kernel, coin, threshold, row_bit_count);
+        let locators = &Arc::new(test.derive_locators(coin, rows.rows.len()));
         let (random, chunks) =
             (self.create_random_source().await?, split_chunks(64 * row_count, ROW_LENGTH));
         let start_chunk = |chunk: usize| {
@@ -119,15 +118,14 @@ impl<C: Channel> Session<C> {
         threshold: usize,
     ) -> Result<SecretBits, MpcError> {
         let (kernel, cell_count) = (self.kernel, rows.row_count * rows.row_bit_count);
-        let coin = self.begin_checks().await?;
-        let locators =
-            &Arc::new(Locators::derive_from_coin(kernel, coin, rows.rows.len(), threshold));
-        let polynomial = &ThresholdPolynomial::new(kernel, coin, threshold, 1);
+        let coin = &Key::copy_from(self.begin_checks().await?.expose_bytes());
         let (random, chunks) =
             (self.create_random_source().await?, split_chunks(cell_count, ROW_LENGTH));
         let supply = self.supply.as_mut().filter(|_| threshold == CellSupply::THRESHOLD);
         let checks = if let Some(pads) = supply.and_then(|supply| supply.take_sum_pads(cell_count))
         {
+            let locators =
+                &Arc::new(Locators::derive_from_coin(kernel, coin, rows.rows.len(), threshold));
             let start_chunk = |chunk: usize| {
                 rows.sum_powers(kernel, locators, chunks[chunk].clone(), Step::Finish)
             };
@@ -141,9 +139,11 @@ impl<C: Channel> Session<C> {
             }
             pads.compute_checks(&padded_sums)
         } else {
+            let test = &ThresholdTest::new(kernel, coin, threshold, 1);
+            let locators = &Arc::new(test.derive_locators(coin, rows.rows.len()));
             let start_chunk = |chunk: usize| {
                 let multipliers = random.generate_words(chunk, chunks[chunk].len());
-                let compute_checks = move |sums| polynomial.compute_checks(&sums, multipliers);
+                let compute_checks = move |sums| test.compute_checks(&sums, multipliers);
                 rows.sum_powers(kernel, locators, chunks[chunk].clone(), compute_checks)
             };
             concatenate_checks(

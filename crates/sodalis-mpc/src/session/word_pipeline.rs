@@ -20,8 +20,8 @@ use crate::{Channel, Kernel, MessageKind, MpcError};
 /// The chunks that share a message, and so the most threads that a session uses.
 const BATCH_CHUNK_COUNT: usize = 4;
 
-/// The batches in flight. That bounds memory, and lets a root send 2 MB in each round.
-const WINDOW_BATCH_COUNT: usize = 4;
+/// The batches in flight. That bounds memory, and lets a root send 2 to 8 MB in each round.
+const WINDOW_BATCH_COUNT: usize = 16;
 
 /// Selects a layer by its index in the session, and adds errors to its products.
 #[cfg(test)]

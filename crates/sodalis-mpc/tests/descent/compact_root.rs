@@ -32,7 +32,8 @@ pub fn create_parameters() -> LayoutParameters {
 /// The cases use Boolean circuits; word gates for the words alone; and word gates for the cells too.
 #[test]
 fn findings_equal_those_of_the_reports_with_each_method() {
-    let cases = [(5, 3), (40, 4), (129, 3), (230, 3), (260, 4), (360, 4), (420, 5), (20, 9)];
+    let cases =
+        [(5, 3), (40, 4), (129, 3), (230, 3), (200, 4), (300, 4), (360, 5), (520, 6), (20, 9)];
     for (seed, (member_count, min_reporters)) in (0..).zip(cases) {
         let consortium = Consortium::new(&create_parameters(), min_reporters, seed);
         let mut reports = draw_reports(member_count, seed);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Configuration, Consortium};
-use sodalis_sketch::{LayoutParameters, get_component_size};
+use sodalis_sketch::{LayoutParameters, LayoutPreset, get_component_size};
 
 use crate::world::{Capacity, World};
 
@@ -34,7 +34,7 @@ impl ClusterShape {
     }
 }
 
-/// What the nodes really compute. Links and CPUs are always charged as for the default layout.
+/// What the nodes really compute. The smaller layouts are charged as the default one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
 pub enum LayoutSize {
     /// A few kilobytes in four shards.
@@ -44,6 +44,8 @@ pub enum LayoutSize {
     Small,
     /// The default layout.
     Full,
+    /// The layout for large consortia, with the `min_reporters` for 400 members.
+    Large,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,7 +70,11 @@ impl ClusterOptions {
                     ..minimal
                 },
                 LayoutSize::Full => full,
+                LayoutSize::Large => full.apply_preset(LayoutPreset::Large),
             };
+            if self.layout_size == LayoutSize::Large {
+                configuration.min_reporters = 4;
+            }
             // A report then depends only on the records of its own epoch.
             configuration.detection.scan_window_seconds = 10;
             configuration.detection.scan_min_destinations = 1;
@@ -77,6 +83,9 @@ impl ClusterOptions {
     }
 
     pub(super) fn compute_capacity(self, consortium: &Consortium) -> Capacity {
+        if self.layout_size == LayoutSize::Large {
+            return Capacity::REFERENCE;
+        }
         let mut configuration = consortium.get_latest().clone();
         let sketch_size = count_share_bytes(&configuration);
         configuration.layout = LayoutParameters::default();
@@ -87,7 +96,7 @@ impl ClusterOptions {
             extra_bytes_per_gate_byte: match self.layout_size {
                 LayoutSize::Minimal => 350.0,
                 LayoutSize::Small => 87.0,
-                LayoutSize::Full => 0.0,
+                LayoutSize::Full | LayoutSize::Large => 0.0,
             },
             ..Capacity::REFERENCE
         }

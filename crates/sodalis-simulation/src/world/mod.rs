@@ -39,6 +39,9 @@ pub use withholding::Withholding;
 /// The true time at the start of every run.
 pub const START_UNIX_MILLIS: u64 = 1_800_000_000_000;
 
+/// Between two parties of the reference cluster.
+const REFERENCE_ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+
 /// One epoch of the default length, from a close to the next.
 pub const TRAFFIC_PERIOD: Duration = Duration::from_secs(10);
 
@@ -70,6 +73,7 @@ struct WorldState {
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
     capacity: OnceLock<Capacity>,
     groups: Mutex<GroupSet>,
+    round_trip_time: Mutex<Duration>,
     /// By the indices of the source and the destination.
     links: watch::Sender<BTreeMap<(usize, usize), LinkState>>,
     traffic: Mutex<TrafficLog>,
@@ -111,6 +115,7 @@ pub fn run_simulation(seed: u64, scenario: impl AsyncFnOnce(World)) -> RunReport
             machines: Mutex::default(),
             capacity: OnceLock::new(),
             groups: Mutex::new(GroupSet::THREE),
+            round_trip_time: Mutex::new(REFERENCE_ROUND_TRIP_TIME),
             links: watch::Sender::default(),
             traffic: Mutex::default(),
             announcements: Mutex::default(),
@@ -237,6 +242,15 @@ impl World {
 
     pub fn get_capacity(&self) -> &Capacity {
         self.0.capacity.get_or_init(Capacity::default)
+    }
+
+    /// Sets the round-trip time between machines of different parties.
+    pub fn set_round_trip_time(&self, round_trip_time: Duration) {
+        *self.0.round_trip_time.lock() = round_trip_time;
+    }
+
+    fn get_round_trip_time(&self) -> Duration {
+        *self.0.round_trip_time.lock()
     }
 
     /// Blocks or reopens one direction of a link. Overlapping partitions are counted.

@@ -9,8 +9,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Machine;
 use super::capacity::{Direction, wait_for_queue};
 
-/// Half of the reference cluster's round trip between two parties.
-const WIDE_AREA_DELAY: Duration = Duration::from_millis(10);
 /// The longest time that a message waits for a partition to heal, as in a TCP send buffer.
 const MAX_BUFFERING_TIME: Duration = Duration::from_secs(20);
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(220);
@@ -115,7 +113,7 @@ impl Hops {
         for (index, link) in self.0.windows(2).enumerate() {
             let mut delay = world.draw_millis(0..=1);
             if link[0].identity.party != link[1].identity.party {
-                delay += WIDE_AREA_DELAY;
+                delay += world.get_round_trip_time() / 2;
             }
             let mut is_reset = index > 0 && link[0].get_process().is_none();
             for machine in link {

@@ -46,6 +46,8 @@ pub(super) enum Resource {
     Ports,
     /// The rows that are assigned by weight.
     HeavyRows,
+    /// The rows that new sources get ahead of their turn.
+    PriorityRows,
 }
 
 /// One capacity of one shard.
@@ -166,6 +168,13 @@ impl Limit<'_> {
         count.saturating_sub(
             spare.interpolate(max_rank.get_class(), max_rank.get_fraction()) as usize
         )
+    }
+
+    /// Returns a value from 0 to 1 that is uniform in each epoch and shard, or 0 without secrets.
+    pub fn draw_fresh_fraction(&self) -> f64 {
+        self.secrets.map_or(0.0, |secrets| {
+            self.draw_uniform(secrets, "fresh fraction", [self.shard as u64, secrets.epoch])[0]
+        })
     }
 
     fn compute_spare_counts(&self) -> SpareCounts {

@@ -6,7 +6,7 @@ use super::candidates::{Candidate, Ranking, merge_duplicates};
 use super::limit::{Limit, Resource};
 use super::partition::{Partition, RowVotes, hash_roots};
 use super::rank::Rank;
-use super::row_selection::RowSelection;
+use super::row_selection::{RowSelection, SharedOrder, draw_priority_limit};
 use super::solver::Solver;
 use super::tables::{
     Row, write_compact_root, write_presence_table, write_role_table, write_row_table,
@@ -31,6 +31,7 @@ pub(super) fn write_shard(
     for &level in &layout.family.get_levels()[1..] {
         let mut candidates = builder.list_candidates(level, first_parent_row);
         first_parent_row = builder.rows.len();
+        builder.limit_priority(level, &candidates);
         builder.apply_parent_cut(level, &mut candidates);
         let cell_count = builder.rows.len() << layout.child_bits;
         let limit = builder.get_limit(level, Resource::Votes);
@@ -63,6 +64,7 @@ struct ShardBuilder<'a> {
     absent_keys: Vec<u64>,
     /// The lowest cut of the vote capacities so far.
     max_rank: Rank,
+    order: SharedOrder<'a>,
     /// Set once a level has exceeded its rows.
     selection: Option<RowSelection>,
     counts: ShardCounts,
@@ -95,6 +97,7 @@ impl<'a> ShardBuilder<'a> {
             placements,
             absent_keys,
             max_rank,
+            order: context.get_shared_order(),
             selection: None,
             counts,
         }
@@ -125,6 +128,32 @@ impl<'a> ShardBuilder<'a> {
         let mut candidates = Vec::with_capacity(votes.len());
         votes.iter().copied().filter_map(create_candidate).for_each(|it| candidates.push(it));
         candidates
+    }
+
+    /// Returns the new sources to their turn in the ring if they have too many `candidates`. Otherwise
+    /// a few of them with many children could take all rows of `level`, in every epoch.
+    fn limit_priority(&mut self, level: Level, candidates: &[Candidate]) {
+        let (layout, sources) = (self.layout, &self.layout.priority_sources);
+        let mut levels = std::iter::once(level).chain(level.get_parent());
+        let source_level = levels.find(|level| level.is_source());
+        let Some(source_level) = source_level.filter(|_| !sources.is_empty()) else { return };
+        let is_new = |candidate: &&Candidate| {
+            sources.contains(&self.get_prefix(level, candidate).get_ancestor(source_level).index)
+        };
+        let cells = HashSet::from_iter(candidates.iter().filter(is_new).map(|it| it.cell));
+        let table_capacity = self.placements[layout.get_table_index(level)].0;
+        let capacity = table_capacity / (1 + self.list_lower_levels(level).len());
+        self.order.has_priority &=
+            cells.len() <= draw_priority_limit(self.get_limit(level, Resource::Rows), capacity);
+    }
+
+    /// Returns the levels below `level` whose rows are in its table.
+    fn list_lower_levels(&self, level: Level) -> Vec<Level> {
+        let table_index = self.layout.get_table_index(level);
+        let is_lower = |&lower: &Level| {
+            lower > level && !lower.is_host() && self.layout.get_table_index(lower) == table_index
+        };
+        self.layout.family.get_levels().iter().copied().filter(is_lower).collect()
     }
 
     /// Leaves exactly the candidates up to the parents' cut, which is the part of the baseline that
@@ -213,11 +242,7 @@ impl<'a> ShardBuilder<'a> {
     /// returns their number.
     fn allocate_rows(&mut self, level: Level, ranking: &mut Ranking) -> usize {
         let table_index = self.layout.get_table_index(level);
-        let is_lower = |&lower: &Level| {
-            lower > level && !lower.is_host() && self.layout.get_table_index(lower) == table_index
-        };
-        let lower_levels =
-            Vec::from_iter(self.layout.family.get_levels().iter().copied().filter(is_lower));
+        let lower_levels = self.list_lower_levels(level);
         let (limit, count) =
             (self.get_limit(level, Resource::Rows), ranking.histogram.sum_counts());
         let table_capacity = self.placements[table_index].0;
@@ -260,7 +285,7 @@ impl<'a> ShardBuilder<'a> {
     }
 
     fn get_position(&self, selection: RowSelection, level: Level, candidate: &Candidate) -> u32 {
-        selection.get_position(self.context.get_shared_order(), self.get_prefix(level, candidate))
+        selection.get_position(self.order, self.get_prefix(level, candidate))
     }
 
     /// Returns the rows that `level`, with `count` candidates, leaves to the `lower_levels` of its

@@ -3,7 +3,7 @@
 //! A host is released only if `min_reporters` members keep its rows in the same epoch. Members count
 //! different weights for a prefix, so only the heaviest prefixes are selected by weight. The others
 //! are selected in an order that all members share: a ring of buckets, whose start moves with the
-//! epoch. Sources that were new in the latest result precede the ring.
+//! epoch. Sources that were new in the latest result precede the ring, unless they have too many rows.
 //! `journal/row-selection.md` has the alternatives, and what the order shows a prober.
 
 use super::limit::{Limit, Resource};
@@ -30,16 +30,18 @@ pub(super) struct SharedOrder<'a> {
     layout: &'a FamilyLayout,
     tie_hasher: Hasher,
     first_bucket: u8,
+    /// Whether the new sources precede the ring.
+    pub has_priority: bool,
 }
 
 impl<'a> SharedOrder<'a> {
     pub fn new(layout: &'a FamilyLayout, tie_hasher: Hasher, epoch: u64) -> Self {
-        Self { layout, tie_hasher, first_bucket: get_first_bucket(epoch) }
+        Self { layout, tie_hasher, first_bucket: get_first_bucket(epoch), has_priority: true }
     }
 
     #[inline(always)]
     pub fn get_position(self, prefix_index: u64) -> u32 {
-        if self.layout.priority_sources.contains(&prefix_index) {
+        if self.has_priority && self.layout.priority_sources.contains(&prefix_index) {
             return 0;
         }
         let bucket = self.layout.bucket_hasher.hash_value(prefix_index) as u8;
@@ -51,6 +53,15 @@ impl<'a> SharedOrder<'a> {
 
 pub(super) fn get_first_bucket(epoch: u64) -> u8 {
     (epoch.wrapping_mul(GOLDEN_STEP) >> 56) as u8
+}
+
+/// Returns how many of a level's `capacity` rows may precede the ring: a quarter to a half of them.
+///
+/// The limit is secret and fresh, so a prober cannot tell from it whether the member has one
+/// particular prefix among those of the new sources.
+pub(super) fn draw_priority_limit(limit: Limit, capacity: usize) -> usize {
+    let fraction = Limit { resource: Resource::PriorityRows, ..limit }.draw_fresh_fraction();
+    (capacity as f64 * (1.0 + fraction) / 4.0) as usize
 }
 
 /// Returns the fraction of the ring that precedes `position`.

@@ -203,7 +203,7 @@ fn checks_are_nonzero_exactly_from_the_threshold_on() {
 #[test]
 fn every_count_up_to_a_unanimous_vote_is_released() {
     // The last case has more chunks than fit in the window.
-    for (member_count, word_count) in [(3, 1), (255, 4), (1020, 16), (2048, 33), (5, 2500)] {
+    for (member_count, word_count) in [(3, 1), (255, 4), (1020, 16), (2048, 33), (5, 17_000)] {
         let votes =
             SharedVectors::draw_votes(member_count, word_count, |cell| cell % (member_count + 1));
         let cells = run_sessions(async |party, mut session| {
@@ -419,9 +419,10 @@ const ERROR_PATTERNS: [fn(&mut [u64]); 6] = [
 
 #[test]
 fn both_verifiers_reject_wrong_word_gates_with_an_honest_proof_before_any_opening() {
-    let votes = SharedVectors::draw_votes(6, 2, |cell| cell % 7);
-    // Preparation, cells, blocks, a threshold of 4, and masked rows without and with prepared cells.
-    for (operation, layer_count) in [3, 3, 3, 4, 4, 1].into_iter().enumerate() {
+    let [votes, words] = [2, 64].map(|count| SharedVectors::draw_votes(6, count, |cell| cell % 7));
+    // Preparation, cells, blocks, a threshold of 4, masked rows without and with prepared cells, a
+    // threshold of 7, and whole rows.
+    for (operation, layer_count) in [3, 3, 3, 3, 4, 1, 4, 4].into_iter().enumerate() {
         for (layer_index, add_errors) in
             (0..layer_count).flat_map(|index| ERROR_PATTERNS.map(|errors| (index, errors)))
         {
@@ -443,6 +444,13 @@ fn both_verifiers_reject_wrong_word_gates_with_an_honest_proof_before_any_openin
                     1 => compute_checks(&mut session, votes, 3, 1).await.map(drop),
                     2 => compute_checks(&mut session, votes, 3, 32).await.map(drop),
                     3 => compute_checks(&mut session, votes, 4, 1).await.map(drop),
+                    6 => compute_checks(&mut session, votes, 7, 1).await.map(drop),
+                    7 => {
+                        let words = &words.get_shares(party);
+                        let rows =
+                            MaskedRows { rows: words, row_count: 64, row_bit_count: 64, ..rows };
+                        session.check_whole_rows(rows, 3).await.map(drop)
+                    }
                     _ => session.check_rows(rows, 3).await.map(drop),
                 };
                 let case = format!("operation={operation}, layer_index={layer_index}");

@@ -100,3 +100,34 @@ fn new_sources_in_one_shard_leave_rows_for_the_other_hosts() {
     let named = list_named_hosts(&member.layout, (IPV4_SHARD, &bytes), &list_sources(old_hosts));
     assert!(named.len() > 2000, "{} of about 4,096 rows name an old host", named.len());
 }
+
+#[test]
+fn new_sources_with_many_children_in_every_epoch_hide_no_other_host() {
+    for (shard, new_source_count, child_count) in [
+        (IPV4_SHARD, 1024, 2),
+        (IPV4_SHARD, 1024, 4),
+        (IPV4_SHARD, 2048, 16),
+        (IPV6_SHARD, 2048, 16),
+        (IPV6_SHARD, 64, 256),
+    ] {
+        let old_hosts = list_hosts(shard, 20_000, 1);
+        let old_sources = list_sources(&old_hosts);
+        let mut member = Member::new(Some(create_key(0)), shard, 0);
+        let new_sources = member.list_probes(20_000 + 20 * new_source_count).split_off(20_000);
+        let mut named_hosts = BTreeSet::new();
+        for new_sources in new_sources.chunks(new_source_count as usize) {
+            let children = (new_sources.iter())
+                .flat_map(|source| (0..child_count).map(|child| source.get_child(child)));
+            let hosts = children.map(|child| child.get_child(0)).chain(old_hosts.iter().copied());
+            member.priority_sources = new_sources.to_vec();
+            let bytes = member.run_epoch(create_report(0, &Vec::from_iter(hosts)));
+            named_hosts.extend(list_named_hosts(&member.layout, (shard, &bytes), &old_sources));
+        }
+        assert!(
+            named_hosts.len() > old_hosts.len() * 98 / 100,
+            "shard={shard} child_count={child_count}: {} of {} hosts are named",
+            named_hosts.len(),
+            old_hosts.len()
+        );
+    }
+}
