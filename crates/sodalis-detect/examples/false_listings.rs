@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use sodalis_sketch::Level;
 use traffic::*;
 
-const MEMBER_COUNTS: [usize; 6] = [40, 100, 200, 400, 1000, 2000];
+const MEMBER_COUNTS: [usize; 7] = [40, 100, 200, 400, 500, 1000, 2000];
 const THRESHOLDS: RangeInclusive<u16> = 3..=8;
 const EPOCH_COUNT: usize = 180;
 const SOURCES_PER_COHORT: usize = 500;

@@ -1,7 +1,7 @@
 //! Measures one epoch from reports to encoded findings, on one core.
 //!
 //! Usage: `cargo run --release -p sodalis-mpc --example descent -- SCENARIO MEMBERS SEED [LAYOUT [MIN_REPORTERS]]`,
-//! where `SCENARIO` is `empty`, `typical` or `outbreak`, `MEMBERS` is a list such as
+//! where `SCENARIO` is `empty`, `typical`, `uneven` or `outbreak`, `MEMBERS` is a list such as
 //! `40,120,400,1000`, and `LAYOUT` is `large`, or `LayoutParameters` in JSON.
 
 mod metering;
@@ -41,6 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let traffic = match scenario.as_str() {
             "empty" => Traffic { shared_source_count: 0, private_source_count: 0, ..typical },
             "typical" => typical,
+            "uneven" => Traffic::create_uneven(typical.member_count),
             "outbreak" => Traffic { outbreak_source_count: 1_000_000, ..typical },
             _ => return Err(format!("unknown scenario {scenario:?}").into()),
         };

@@ -8,6 +8,8 @@ use sodalis_sketch::{Attributes, FlagSet, Kind, Measure, Port, Protocol, Report}
 
 pub struct Traffic {
     pub member_count: usize,
+    /// Returns the size of the member at an index, among a number of members.
+    pub get_member_size: fn(f64, f64) -> f64,
     /// Sources that many members may see. The one of rank `r` reaches a member of size `s` with
     /// probability `s * reach / r`.
     pub shared_source_count: usize,
@@ -23,11 +25,23 @@ impl Traffic {
     pub fn create_typical(member_count: usize) -> Self {
         Self {
             member_count,
+            get_member_size: |index, count| 0.4 * 5f64.powf(index / (count - 1.0)),
             shared_source_count: 100_000,
             reach: 6_000.0 / member_count as f64,
             // Keeps the number of chance triples small in a large consortium too.
             private_source_count: 1_000_000 / member_count.max(40),
             outbreak_source_count: 0,
+        }
+    }
+
+    /// Like the flow generator's typical traffic: the largest member has 25,000 /24s, and most have
+    /// a few hundred. Each further member adds to the released sources.
+    pub fn create_uneven(member_count: usize) -> Self {
+        Self {
+            get_member_size: |index, _| (index + 1.0).powf(-0.8),
+            reach: 2_100.0,
+            private_source_count: 15_000,
+            ..Self::create_typical(member_count)
         }
     }
 
@@ -39,7 +53,7 @@ impl Traffic {
         let shared_sources: Vec<IpAddr> = (0..self.shared_source_count).map(draw_source).collect();
         let outbreak = rand::seq::index::sample(&mut rng, 224 << 16, self.outbreak_source_count);
         (0..self.member_count).map(move |member| {
-            let size = 0.4 * 5f64.powf(member as f64 / (self.member_count - 1) as f64);
+            let size = (self.get_member_size)(member as f64, self.member_count as f64);
             let mut report = Report::default();
             for index in outbreak.iter() {
                 let host = Ipv4Addr::from_bits(((index << 8) + index % 251) as u32);

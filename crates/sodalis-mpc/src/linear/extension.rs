@@ -93,39 +93,45 @@ impl<I: InstructionSet> InnerProduct<I> {
     }
 }
 
-/// Returns the sum of `row_weights[r] * lane_weights[l] * rows[r][l]`.
-pub(super) fn sum_weighted_words<'a, I: InstructionSet>(
-    isa: I,
-    rows: impl Iterator<Item = &'a WordRow>,
-    row_weights: impl Iterator<Item = Element>,
-    lane_weights: &[Element],
-) -> Element {
-    isa.run(
-        #[inline(always)]
-        || {
-            let mut lanes = [WordRow::ZERO; 2];
-            let mut sums = vec![[ProductSum::new(); 2]; lanes[0].as_packed::<I>().len()];
-            for (row, weight) in rows.zip(row_weights) {
-                for (sums, &words) in sums.iter_mut().zip(row.as_packed::<I>()) {
-                    for (sum, coefficient) in sums.iter_mut().zip(weight.0) {
-                        let factor = broadcast_lane::<I>([coefficient; 2]);
-                        *sum = sum.add_product(isa, words, factor);
+/// For each lane, an unreduced sum of words times elements.
+pub(super) struct WeightedSum<I: InstructionSet>(Vec<[ProductSum<I>; 2]>);
+
+impl<I: InstructionSet> WeightedSum<I> {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self(vec![[ProductSum::new(); 2]; WordRow::ZERO.as_packed::<I>().len()])
+    }
+
+    #[inline(always)]
+    pub fn add_row(&mut self, isa: I, row: &WordRow, weight: Element) {
+        let row = row.as_packed::<I>();
+        for (sums, &words) in self.0[..row.len()].iter_mut().zip(row) {
+            for (sum, coefficient) in sums.iter_mut().zip(weight.0) {
+                *sum = sum.add_product(isa, words, broadcast_lane::<I>([coefficient; 2]));
+            }
+        }
+    }
+
+    /// Returns the sum of each lane times its weight.
+    pub fn sum_lanes(&self, isa: I, lane_weights: &[Element]) -> Element {
+        isa.run(
+            #[inline(always)]
+            || {
+                let mut lanes = [WordRow::ZERO; 2];
+                for (index, sums) in self.0.iter().enumerate() {
+                    for power in 0..2 {
+                        lanes[power].as_packed_mut::<I>()[index] = sums[power].reduce_words(isa);
                     }
                 }
-            }
-            for (index, sums) in sums.iter().enumerate() {
-                for power in 0..2 {
-                    lanes[power].as_packed_mut::<I>()[index] = sums[power].reduce_words(isa);
+                let mut total = Element::ZERO;
+                for (lane, &weight) in lane_weights.iter().enumerate() {
+                    let sum = Element([lanes[0].0[lane], lanes[1].0[lane]]);
+                    total = total + multiply_elements(isa, sum, weight);
                 }
-            }
-            let mut total = Element::ZERO;
-            for (lane, &weight) in lane_weights.iter().enumerate() {
-                let sum = Element([lanes[0].0[lane], lanes[1].0[lane]]);
-                total = total + multiply_elements(isa, sum, weight);
-            }
-            total
-        },
-    )
+                total
+            },
+        )
+    }
 }
 
 /// Element `i` of the result is the product over `k` of `factors[k][bit k of i]`.

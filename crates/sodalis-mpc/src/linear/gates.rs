@@ -1,14 +1,11 @@
 //! Word gates: sums of products in GF(2^64). A party sends one word for each sum, however many
 //! products it has.
 
-use std::sync::Arc;
-
 use sodalis_sketch::SecretBuffer;
 
-use super::field::{ProductSum, ROW_LENGTH, WordRow};
-use super::power_sums::Locators;
+use super::field::{ProductSum, WordRow};
+use super::masked_sums::MaskedLayer;
 use super::shares::{SharedWords, add_block_sums};
-use crate::bits::transpose_square;
 use crate::kernel::{InstructionSet, Kernel, dispatch};
 
 /// The elementwise sum of the products of some pairs of factors.
@@ -39,152 +36,129 @@ fn sum_term<I: InstructionSet>(isa: I, term: &Term, sum_index: usize, row: usize
     sum
 }
 
-/// How a layer's terms are added up.
-pub(crate) enum Outputs {
-    /// Each term is an output, with one word for this many consecutive products: a power of two that
-    /// divides both the length of a row and the number of rows.
-    Blocks(usize),
-    /// Each member has a term of one row, which is zero from `lane_count` on. Output `64 p + b` is the
-    /// sum of the terms of the members whose power `p` has bit `b` set.
-    LocatorBits { locators: Arc<Locators>, lane_count: usize },
+/// The gates of one chunk in one round.
+pub(crate) enum WordLayer<'a> {
+    /// Each term is an output, with one word for `block_length` consecutive products. That is a power
+    /// of two that divides both the length of a row and the number of rows, which all factors share.
+    Terms {
+        terms: Vec<Term>,
+        block_length: usize,
+    },
+    Masked(MaskedLayer<'a>),
 }
 
-/// The gates of one chunk in one round. All factors have the same number of rows.
-pub(crate) struct WordLayer {
-    pub terms: Vec<Term>,
-    pub outputs: Outputs,
+/// What a party reads of its two components of a factor.
+#[derive(Clone, Copy)]
+pub(super) enum Components {
+    One(usize),
+    Sum,
 }
 
 /// The rest of one chunk's computation.
 pub(crate) enum Step<'a, T> {
     /// The function receives the layer's outputs, concatenated.
-    Multiply(WordLayer, Continuation<'a, T>),
+    Multiply(WordLayer<'a>, Continuation<'a, T>),
     Finish(T),
 }
 
 pub(crate) type Continuation<'a, T> = Box<dyn FnOnce(SharedWords) -> Step<'a, T> + Send + 'a>;
 
-impl WordLayer {
+impl<'a> WordLayer<'a> {
     /// Returns a layer with an output for each of `sums`, which lists its pairs of factors.
     pub fn from_sums(sums: &[&[[&SharedWords; 2]]]) -> Self {
         let create_term = |pairs: &&[[&SharedWords; 2]]| {
             pairs.iter().map(|pair| pair.map(SharedWords::clone)).collect()
         };
-        Self { terms: sums.iter().map(create_term).collect(), outputs: Outputs::Blocks(1) }
+        Self::Terms { terms: sums.iter().map(create_term).collect(), block_length: 1 }
     }
 
-    pub fn continue_with<'a, T>(
+    pub fn continue_with<T>(
         self,
         continuation: impl FnOnce(SharedWords) -> Step<'a, T> + Send + 'a,
     ) -> Step<'a, T> {
         Step::Multiply(self, Box::new(continuation))
     }
 
-    pub fn count_factor_rows(&self) -> usize {
-        self.terms[0][0][0].count_rows()
-    }
-
     pub fn count_product_rows(&self) -> usize {
-        self.list_pairs().count() * self.count_factor_rows()
-    }
-
-    pub fn count_outputs(&self) -> usize {
-        match &self.outputs {
-            Outputs::Blocks(_) => self.terms.len(),
-            Outputs::LocatorBits { locators, .. } => 64 * locators.count_powers(),
+        match self {
+            Self::Terms { terms, .. } => terms.iter().flatten().count() * count_factor_rows(terms),
+            Self::Masked(layer) => layer.locators.count_members() * layer.count_member_products(),
         }
     }
 
-    pub fn get_block_length(&self) -> usize {
-        if let Outputs::Blocks(block_length) = self.outputs { block_length } else { 1 }
-    }
-
     pub fn count_output_rows(&self) -> usize {
-        self.count_outputs() * self.count_factor_rows() / self.get_block_length()
+        match self {
+            Self::Terms { terms, block_length } => {
+                terms.len() * count_factor_rows(terms) / block_length
+            }
+            Self::Masked(layer) => layer.count_outputs(),
+        }
     }
 
-    /// Returns one component of the left (`side` 0) or right factors of all products.
-    pub fn list_factor_rows(&self, side: usize, component_index: usize) -> Vec<&WordRow> {
-        let mut rows = Vec::with_capacity(self.count_product_rows());
-        self.list_pairs().for_each(|pair| rows.extend(pair[side].get_component(component_index)));
-        rows
+    /// Calls `visit` with both factors of each row of products, in the order of the proof.
+    #[inline(always)]
+    pub(super) fn visit_products<I: InstructionSet>(
+        &self,
+        isa: I,
+        components: Components,
+        mut visit: impl FnMut(&WordRow, &WordRow),
+    ) {
+        let terms = match self {
+            Self::Terms { terms, .. } => terms,
+            Self::Masked(layer) => return layer.visit_products(isa, components, visit),
+        };
+        for [x, y] in terms.iter().flatten() {
+            let [x, y] = [x, y].map(|words| [words.get_component(0), words.get_component(1)]);
+            for row in 0..x[0].len() {
+                match components {
+                    Components::One(index) => visit(&x[index][row], &y[index][row]),
+                    Components::Sum => visit(&(x[0][row] ^ &x[1][row]), &(y[0][row] ^ &y[1][row])),
+                }
+            }
+        }
     }
 
     /// Returns for each output the sums of `x_i y_i`, of `x_{i+1} y_{i+1}` and of
     /// `(x_i + x_{i+1})(y_i + y_{i+1})`, where this is party `i`.
+    ///
+    /// In a masked layer, each sum is an expensive pass over all members. There, every party moves
+    /// its first sum into the third, which it sends, so the first two are zero.
     pub fn sum_local_products(&self, kernel: Kernel) -> [SecretBuffer<WordRow>; 3] {
         let mut buffers = [(); 3].map(|()| SecretBuffer::new_zeroed(self.count_output_rows()));
         let sums = buffers.each_mut().map(|buffer| &mut **buffer);
-        dispatch!(kernel, |isa| match &self.outputs {
-            Outputs::Blocks(block_length) => self.sum_blocks(isa, *block_length, sums),
-            Outputs::LocatorBits { locators, lane_count } => {
-                self.sum_by_locator_bits(isa, locators, *lane_count, sums)
+        match self {
+            Self::Terms { terms, block_length } => {
+                dispatch!(kernel, |isa| sum_blocks(isa, terms, *block_length, sums));
             }
-        });
+            Self::Masked(layer) => layer.sum_local_products(kernel, sums[2]),
+        }
         buffers
     }
+}
 
-    fn sum_blocks<I: InstructionSet>(
-        &self,
-        isa: I,
-        block_length: usize,
-        sums: [&mut [WordRow]; 3],
-    ) {
-        let (row_count, [first, second, third]) = (self.count_factor_rows(), sums);
-        assert!(row_count.is_multiple_of(block_length), "an output has a partial row");
-        isa.run(
-            #[inline(always)]
-            || {
-                for (output, term) in self.terms.iter().enumerate() {
-                    for row in 0..row_count {
-                        let index = output * row_count + row;
-                        add_block_sums(first, index, &sum_term(isa, term, 0, row), block_length);
-                        add_block_sums(second, index, &sum_term(isa, term, 1, row), block_length);
-                        add_block_sums(third, index, &sum_term(isa, term, 2, row), block_length);
-                    }
-                }
-            },
-        );
-    }
+pub(super) fn count_factor_rows(terms: &[Term]) -> usize {
+    terms[0][0][0].count_rows()
+}
 
-    /// The outputs are the transposed power sums of the cells whose votes are the terms' bits.
-    fn sum_by_locator_bits<I: InstructionSet>(
-        &self,
-        isa: I,
-        locators: &Locators,
-        lane_count: usize,
-        sums: [&mut [WordRow]; 3],
-    ) {
-        let mut adder = locators.create_adder(lane_count);
-        let mut cell_sums =
-            SecretBuffer::<WordRow>::new_zeroed(locators.count_powers() * lane_count);
-        for (sum_index, sums) in sums.into_iter().enumerate() {
-            let read_term = |member: usize, words: &mut [u64]| {
-                isa.run(
-                    #[inline(always)]
-                    || {
-                        words.copy_from_slice(
-                            &sum_term(isa, &self.terms[member], sum_index, 0).0[..lane_count],
-                        )
-                    },
-                )
-            };
-            adder.sum_powers(read_term, &mut cell_sums);
-            for (sums, cell_sums) in
-                sums.chunks_mut(ROW_LENGTH).zip(cell_sums.chunks_mut(lane_count))
-            {
-                for (lane, WordRow(words)) in cell_sums.iter_mut().enumerate() {
-                    isa.run(
-                        #[inline(always)]
-                        || transpose_square(words),
-                    );
-                    sums.iter_mut().zip(words).for_each(|(sum, word)| sum.0[lane] = *word);
+fn sum_blocks<I: InstructionSet>(
+    isa: I,
+    terms: &[Term],
+    block_length: usize,
+    [first, second, third]: [&mut [WordRow]; 3],
+) {
+    let row_count = count_factor_rows(terms);
+    assert!(row_count.is_multiple_of(block_length), "an output has a partial row");
+    isa.run(
+        #[inline(always)]
+        || {
+            for (output, term) in terms.iter().enumerate() {
+                for row in 0..row_count {
+                    let index = output * row_count + row;
+                    add_block_sums(first, index, &sum_term(isa, term, 0, row), block_length);
+                    add_block_sums(second, index, &sum_term(isa, term, 1, row), block_length);
+                    add_block_sums(third, index, &sum_term(isa, term, 2, row), block_length);
                 }
             }
-        }
-    }
-
-    fn list_pairs(&self) -> impl Iterator<Item = &[SharedWords; 2]> {
-        self.terms.iter().flatten()
-    }
+        },
+    );
 }

@@ -89,7 +89,11 @@ pub(crate) struct PowerAdder<'a> {
 impl PowerAdder<'_> {
     /// `sums` has an equal part for each power, of at least `word_count` rows. `read_votes` receives
     /// a member and a slice for its words.
-    pub fn sum_powers(&mut self, read_votes: impl Fn(usize, &mut [u64]), sums: &mut [WordRow]) {
+    pub fn sum_powers(
+        &mut self,
+        mut read_votes: impl FnMut(usize, &mut [u64]),
+        sums: &mut [WordRow],
+    ) {
         let Self { locators, word_count, stride, .. } = *self;
         let tiles = &mut *self.tiles;
         for (group, tiles) in tiles.chunks_exact_mut(8 * stride).enumerate() {

@@ -8,11 +8,11 @@
 use sodalis_sketch::SecretBuffer;
 
 use super::extension::{
-    ElementRow, InnerProduct, expand_tensor, list_power_factors, multiply_elements, scale_row,
-    sum_weighted_words,
+    ElementRow, InnerProduct, WeightedSum, expand_tensor, list_power_factors, multiply_elements,
+    scale_row,
 };
 use super::field::{ROW_LENGTH, WordRow, multiply_rows};
-use super::gates::{Outputs, WordLayer};
+use super::gates::{Components, WordLayer, count_factor_rows};
 use crate::kernel::{InstructionSet, Kernel, dispatch};
 use crate::proof::{Element, EquationShare};
 
@@ -42,31 +42,32 @@ struct ProductWeights {
 
 impl ProductWeights {
     fn new<I: InstructionSet>(isa: I, layer: &WordLayer, gamma: Element) -> Self {
-        let row_count = layer.count_factor_rows();
-        let bit_count = LANE_BIT_COUNT + count_index_bits(layer.count_outputs() * row_count);
-        let shift = count_index_bits(layer.get_block_length());
+        let block_length = match layer {
+            WordLayer::Terms { block_length, .. } => *block_length,
+            WordLayer::Masked(_) => 1,
+        };
+        let bit_count = LANE_BIT_COUNT + count_index_bits(layer.count_output_rows() * block_length);
+        let shift = count_index_bits(block_length);
         let mut lane_factors = list_power_factors(isa, gamma, shift, bit_count);
         let output_weights = expand_tensor(isa, &lane_factors.split_off(LANE_BIT_COUNT));
         let mut rows = Vec::with_capacity(layer.count_product_rows());
-        let subset_sums = match &layer.outputs {
-            Outputs::Blocks(_) => Vec::new(),
-            Outputs::LocatorBits { .. } => {
-                list_subset_sums(&output_weights[..layer.count_outputs()])
-            }
-        };
-        for (index, term) in layer.terms.iter().enumerate() {
-            let member_weight;
-            let weights = match &layer.outputs {
-                Outputs::Blocks(_) => &output_weights[index * row_count..][..row_count],
-                Outputs::LocatorBits { locators, .. } => {
-                    let powers = locators.list_powers(index).zip(subset_sums.as_chunks().0);
-                    member_weight = [powers.fold(Element::ZERO, |sum, (power, weights)| {
-                        sum + sum_selected(weights, power)
-                    })];
-                    &member_weight
+        match layer {
+            WordLayer::Terms { terms, .. } => {
+                for (term, weights) in
+                    terms.iter().zip(output_weights.chunks(count_factor_rows(terms)))
+                {
+                    term.iter().for_each(|_| rows.extend_from_slice(weights));
                 }
-            };
-            term.iter().for_each(|_| rows.extend_from_slice(weights));
+            }
+            WordLayer::Masked(layer) => {
+                let subset_sums = list_subset_sums(&output_weights[..layer.count_outputs()]);
+                for member in 0..layer.locators.count_members() {
+                    let powers = layer.locators.list_powers(member).zip(subset_sums.as_chunks().0);
+                    let weight = powers
+                        .fold(Element::ZERO, |sum, (power, sums)| sum + sum_selected(sums, power));
+                    rows.extend(std::iter::repeat_n(weight, layer.count_member_products()));
+                }
+            }
         }
         Self { rows, lane_factors }
     }
@@ -123,19 +124,23 @@ fn load_vectors<I: InstructionSet>(
 ) -> SecretBuffer<RowPair> {
     let lanes = expand_tensor(isa, &weights.lane_factors);
     let lanes = [0, 1].map(|power| WordRow(std::array::from_fn(|lane| lanes[lane].0[power])));
-    let list_factors =
-        |side| layer.list_factor_rows(side, 0).into_iter().zip(layer.list_factor_rows(side, 1));
-    let products = list_factors(0).zip(list_factors(1)).zip(&weights.rows);
     let mut rows = SecretBuffer::<RowPair>::new_zeroed(weights.rows.len());
+    let mut products = rows.iter_mut().zip(&weights.rows);
     isa.run(
         #[inline(always)]
         || {
-            for ([u, v], (((x0, x1), (y0, y1)), &weight)) in rows.iter_mut().zip(products) {
-                let (x, weights) = (*x0 ^ x1, scale_row(isa, &lanes, weight));
-                u[0] = multiply_rows(isa, &x, &weights[0]);
-                u[1] = multiply_rows(isa, &x, &weights[1]);
-                v[0] = *y0 ^ y1;
-            }
+            layer.visit_products(
+                isa,
+                Components::Sum,
+                #[inline(always)]
+                |x, y| {
+                    let ([u, v], &weight) = products.next().expect("each product has a weight");
+                    let weights = scale_row(isa, &lanes, weight);
+                    u[0] = multiply_rows(isa, x, &weights[0]);
+                    u[1] = multiply_rows(isa, x, &weights[1]);
+                    v[0] = *y;
+                },
+            )
         },
     );
     rows
@@ -196,7 +201,7 @@ fn halve_vectors<I: InstructionSet>(
 
 /// One verifier's shares of a layer's statement and proof.
 pub(crate) struct VerifierInput<'a> {
-    pub layer: &'a WordLayer,
+    pub layer: &'a WordLayer<'a>,
     /// The component of the factors that this verifier holds with the prover.
     pub component_index: usize,
     pub outputs: &'a [WordRow],
@@ -210,37 +215,75 @@ pub(crate) fn compute_equation_share(kernel: Kernel, input: &VerifierInput) -> E
 }
 
 fn evaluate_proof<I: InstructionSet>(isa: I, input: &VerifierInput) -> EquationShare {
-    let &VerifierInput { layer, component_index, outputs, masks: [u_mask, v_mask], .. } = input;
+    let &VerifierInput { layer, component_index, masks: [u_mask, v_mask], .. } = input;
     let &[gamma, ref round_challenges @ .., mask_challenge] = input.challenges else {
         unreachable!("a proof has at least 8 challenges");
     };
     let multiply = |left, right| multiply_elements(isa, left, right);
-
-    let bit_count = LANE_BIT_COUNT + count_index_bits(outputs.len());
-    let factors = list_power_factors(isa, gamma, 0, bit_count);
-    let [lanes, rows] =
-        <[_; 2]>::from(factors.split_at(LANE_BIT_COUNT)).map(|factors| expand_tensor(isa, factors));
-    let claim = sum_weighted_words(isa, outputs.iter(), rows.into_iter(), &lanes);
+    let weights = ProductWeights::new(isa, layer, gamma);
+    let claim = compute_claim(isa, input, gamma, &weights);
 
     // The rounds pair the rows from the lowest index bit up, then the lanes from the highest down.
     let mut folds: Vec<_> = round_challenges.iter().map(|&r| [Element::ONE + r, r]).collect();
     let mut lane_folds = folds.split_off(folds.len() - LANE_BIT_COUNT);
     lane_folds.reverse();
-    let mut rows = expand_tensor(isa, &folds);
-    let fold_factors = |side, rows: &[Element], lane_folds: &[[Element; 2]]| {
-        let factors = layer.list_factor_rows(side, component_index).into_iter();
-        sum_weighted_words(isa, factors, rows.iter().copied(), &expand_tensor(isa, lane_folds))
-    };
-    let v = fold_factors(1, &rows, &lane_folds);
-    let weights = ProductWeights::new(isa, layer, gamma);
-    let lane_pairs =
-        lane_folds.as_flattened_mut().iter_mut().zip(weights.lane_factors.as_flattened());
-    for (coefficient, &weight) in rows.iter_mut().zip(&weights.rows).chain(lane_pairs) {
+    let mut coefficients = expand_tensor(isa, &folds).into_iter().zip(&weights.rows);
+    let [mut u, mut v] = [WeightedSum::new(), WeightedSum::new()];
+    isa.run(
+        #[inline(always)]
+        || {
+            layer.visit_products(
+                isa,
+                Components::One(component_index),
+                #[inline(always)]
+                |x, y| {
+                    let (fold, &weight) = coefficients.next().expect("each product has a weight");
+                    u.add_row(isa, x, multiply_elements(isa, fold, weight));
+                    v.add_row(isa, y, fold);
+                },
+            )
+        },
+    );
+    let v = v.sum_lanes(isa, &expand_tensor(isa, &lane_folds));
+    let lane_weights = weights.lane_factors.as_flattened();
+    for (coefficient, &weight) in lane_folds.as_flattened_mut().iter_mut().zip(lane_weights) {
         *coefficient = multiply(*coefficient, weight);
     }
     EquationShare {
-        u: fold_factors(0, &rows, &lane_folds) + multiply(mask_challenge, u_mask),
+        u: u.sum_lanes(isa, &expand_tensor(isa, &lane_folds)) + multiply(mask_challenge, u_mask),
         v: v + multiply(mask_challenge, v_mask),
         product: crate::proof::fold_claim(claim, input.proof, &input.challenges[1..], multiply),
     }
+}
+
+/// Returns this verifier's share of the weighted sum of the prover's products.
+fn compute_claim<I: InstructionSet>(
+    isa: I,
+    &VerifierInput { layer, component_index, outputs, .. }: &VerifierInput,
+    gamma: Element,
+    weights: &ProductWeights,
+) -> Element {
+    let bit_count = LANE_BIT_COUNT + count_index_bits(outputs.len());
+    let factors = list_power_factors(isa, gamma, 0, bit_count);
+    let [lanes, rows] =
+        <[_; 2]>::from(factors.split_at(LANE_BIT_COUNT)).map(|factors| expand_tensor(isa, factors));
+    let mut claim = WeightedSum::new();
+    isa.run(
+        #[inline(always)]
+        || {
+            for (output, weight) in outputs.iter().zip(rows) {
+                claim.add_row(isa, output, weight);
+            }
+            // The left verifier removes what the prover has added to its message.
+            if let (WordLayer::Masked(layer), 1) = (layer, component_index) {
+                let product_count = layer.count_member_products();
+                layer.visit_common_products(
+                    isa,
+                    #[inline(always)]
+                    |member, row| claim.add_row(isa, row, weights.rows[member * product_count]),
+                );
+            }
+        },
+    );
+    claim.sum_lanes(isa, &lanes)
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::field::{ROW_LENGTH, WordRow, multiply_rows, sum_products};
 use super::fractions::{IndexSet, list_coefficients, list_fractions};
-use super::gates::{Outputs, Step, Term, WordLayer};
+use super::gates::{Step, Term, WordLayer};
 use super::power_sums::{Locators, draw_locators};
 use super::shares::{SharedWords, add_block_sums};
 use crate::kernel::{FieldInstructions, Kernel, dispatch};
@@ -187,7 +187,7 @@ fn evaluate_gates<'a>(
     if gate_count == 0 {
         return continuation(Vec::new());
     }
-    WordLayer { terms, outputs: Outputs::Blocks(block_length) }.continue_with(move |outputs| {
+    WordLayer::Terms { terms, block_length }.continue_with(move |outputs| {
         continuation((0..gate_count).map(|index| outputs.select_part(index, gate_count)).collect())
     })
 }

@@ -31,7 +31,7 @@ pub(super) type WordFault = (usize, fn(&mut [u64]));
 struct SentLayer<'a, T> {
     /// Unique in the session. It selects the stream of masks and the proof's keys.
     index: usize,
-    layer: WordLayer,
+    layer: WordLayer<'a>,
     continuation: Continuation<'a, T>,
     /// The components of the outputs, without the peers' terms.
     outputs: [SecretBuffer<WordRow>; 2],
@@ -213,24 +213,25 @@ impl<C: Channel> Session<C> {
 
     fn send_batch<'a, T: Send>(
         &mut self,
-        layers: Batch<(WordLayer, Continuation<'a, T>)>,
+        layers: Batch<(WordLayer<'a>, Continuation<'a, T>)>,
     ) -> Result<Batch<SentLayer<'a, T>>, MpcError> {
         let tasks: Vec<_> = layers.into_iter().map(|layer| (self.take_index(), layer)).collect();
-        let prove_layer = |(index, (chunk, (layer, continuation))): (_, (_, (WordLayer, _)))| {
-            let [first, second, mut products] = layer.sum_local_products(self.kernel);
-            #[cfg(test)]
-            if let Some((_, add_errors)) = self.word_fault.filter(|fault| fault.0 == index) {
-                add_errors(bytemuck::cast_slice_mut(&mut products));
-            }
-            let mut sent = SentLayer { index, layer, continuation, outputs: [first, second] };
-            let messages = sent.prove_products(
-                self.kernel,
-                &self.peers.prover_keys,
-                &self.sent_digest,
-                &mut products,
-            );
-            ((chunk, sent), messages)
-        };
+        let prove_layer =
+            |(index, (chunk, (layer, continuation))): (_, (_, (WordLayer<'a>, _)))| {
+                let [first, second, mut products] = layer.sum_local_products(self.kernel);
+                #[cfg(test)]
+                if let Some((_, add_errors)) = self.word_fault.filter(|fault| fault.0 == index) {
+                    add_errors(bytemuck::cast_slice_mut(&mut products));
+                }
+                let mut sent = SentLayer { index, layer, continuation, outputs: [first, second] };
+                let messages = sent.prove_products(
+                    self.kernel,
+                    &self.peers.prover_keys,
+                    &self.sent_digest,
+                    &mut products,
+                );
+                ((chunk, sent), messages)
+            };
         let (batch, messages): (Batch<_>, Vec<_>) =
             self.parallelism.map_tasks(tasks.into_iter(), prove_layer).into_iter().unzip();
         let (mut gates, mut challenges) = (Vec::new(), Vec::new());

@@ -1,16 +1,16 @@
 //! The settings that suit the number of members.
 
 use sodalis_protocol::Configuration;
+use sodalis_protocol::config::MIN_REPORTERS;
 
 /// The most members for each `min_reporters` from 3 on. `journal/min-reporters.md` has the false
 /// listings at each size.
-const MAX_MEMBER_COUNTS: [usize; 2] = [200, 1000];
-const LOWEST_MIN_REPORTERS: usize = sodalis_protocol::config::MIN_REPORTERS;
-/// From this many members on, the large layout halves the bytes that a group receives.
+const MAX_MEMBER_COUNTS: [usize; 4] = [200, 500, 1000, 2000];
+/// From this many members on, the large layout saves a group over a quarter of its bytes.
 const MIN_LARGE_LAYOUT_MEMBER_COUNT: usize = 400;
 
 fn recommend_min_reporters(member_count: usize) -> usize {
-    LOWEST_MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
+    MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
 }
 
 /// Returns a sentence for each setting of `configuration` that does not suit its number of members.
@@ -18,9 +18,13 @@ pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
     let (member_count, mut recommendations) = (configuration.members.len(), Vec::new());
     let min_reporters = recommend_min_reporters(member_count);
     if configuration.min_reporters < min_reporters {
+        let mut settings = format!("min_reporters = {min_reporters}");
+        if configuration.min_contributors < min_reporters {
+            settings += &format!(" and min_contributors = {min_reporters}");
+        }
         recommendations.push(format!(
-            "with {member_count} members, set min_reporters = {min_reporters} in a --settings file; \
-             {} members vote for an innocent source too often by chance",
+            "with {member_count} members, set {settings} in a --settings file; {} members vote for \
+             an innocent source too often by chance",
             configuration.min_reporters
         ));
     }
@@ -50,7 +54,7 @@ mod tests {
             (400, 3, LayoutPreset::Default, &["min_reporters = 4", "--layout large"]),
             (400, 4, LayoutPreset::Large, &[]),
             (1000, 5, LayoutPreset::Default, &["--layout large"]),
-            (1001, 4, LayoutPreset::Large, &["min_reporters = 5"]),
+            (2000, 5, LayoutPreset::Large, &["min_reporters = 6 and min_contributors = 6"]),
         ];
         let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();
         let member = configuration.members.values().next().unwrap().clone();
