@@ -1,5 +1,6 @@
 //! Checks the decoders, the detector and the plaintext merge against the ground truth, in memory.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -11,7 +12,7 @@ use sodalis_generator::{
     Traffic, TrafficParameters,
 };
 use sodalis_protocol::{DetectionSettings, Epoch};
-use sodalis_sketch::{Layout, LayoutParameters, Sketch, build_sketch};
+use sodalis_sketch::{Layout, LayoutParameters, LayoutPreset, Sketch, build_sketch};
 
 const FIRST_EPOCH: u64 = 179_876_160;
 
@@ -45,12 +46,17 @@ impl DatagramSink for Collector<'_> {
     }
 }
 
-fn create_layout(epoch: u64) -> Layout {
-    Layout::new(&LayoutParameters::default(), &[7; 32], epoch)
+fn create_layout(preset: LayoutPreset, epoch: u64) -> Layout {
+    Layout::new(&LayoutParameters::default().apply_preset(preset), &[7; 32], epoch)
 }
 
 /// Returns the member's sketch of each epoch. Members have one or two collectors.
-fn build_sketches(traffic: &Traffic, member_index: usize, epoch_count: u64) -> Vec<Sketch> {
+fn build_sketches(
+    traffic: &Traffic,
+    preset: LayoutPreset,
+    member_index: usize,
+    epoch_count: u64,
+) -> Vec<Sketch> {
     let addresses = AddressPlan::new(member_index);
     let settings = MemberSettings {
         address_space: addresses.get_address_space(),
@@ -80,23 +86,36 @@ fn build_sketches(traffic: &Traffic, member_index: usize, epoch_count: u64) -> V
                 "{feed:?}"
             );
         }
-        build_sketch(&create_layout(epoch), &detector.close_epoch(Epoch(epoch)).report).0
+        build_sketch(&create_layout(preset, epoch), &detector.close_epoch(Epoch(epoch)).report).0
     };
     (FIRST_EPOCH..FIRST_EPOCH + epoch_count).map(build_epoch).collect()
 }
 
 /// Asserts that every epoch equals the ground truth, and returns the last one's findings.
 fn check_epochs(parameters: TrafficParameters, epoch_count: u64) -> Findings {
-    let traffic = Traffic::new(parameters.clone()).unwrap();
+    check_epochs_with_settings(parameters, epoch_count, LayoutPreset::Default, 3)
+}
+
+fn check_epochs_with_settings(
+    parameters: TrafficParameters,
+    epoch_count: u64,
+    preset: LayoutPreset,
+    min_reporters: usize,
+) -> Findings {
+    let traffic = Traffic::new(parameters.clone()).unwrap().with_min_reporters(min_reporters);
     let contributors: Vec<usize> = (0..parameters.member_count).collect();
     let mut sketches: Vec<_> = contributors
         .par_iter()
-        .map(|&index| build_sketches(&traffic, index, epoch_count).into_iter())
+        .map(|&index| build_sketches(&traffic, preset, index, epoch_count).into_iter())
         .collect();
     let mut actual = Findings::default();
     for epoch in FIRST_EPOCH..FIRST_EPOCH + epoch_count {
         let epoch_sketches: Vec<Sketch> = sketches.iter_mut().flat_map(Iterator::next).collect();
-        let merged = sodalis_mpc::merge_plaintext(&create_layout(epoch), &epoch_sketches, 3);
+        let merged = sodalis_mpc::merge_plaintext(
+            &create_layout(preset, epoch),
+            &epoch_sketches,
+            min_reporters,
+        );
         let json = serde_json::json!({
             "sources": merged.sources,
             "intermediate_prefixes": merged.intermediate_prefixes,
@@ -153,6 +172,15 @@ fn light_traffic_equals_ground_truth_in_every_format() {
 fn typical_traffic_equals_ground_truth() {
     let findings = check_epochs(create_parameters(Scenario::Typical, 6, 20_000), 3);
     assert!(findings.sources.len() > 1_000, "only {} sources", findings.sources.len());
+}
+
+/// The bands of 20 members are 6 and 10.
+#[test]
+fn typical_traffic_fits_the_large_layout_and_equals_ground_truth_at_a_higher_threshold() {
+    let parameters = create_parameters(Scenario::Typical, 20, 1_000);
+    let findings = check_epochs_with_settings(parameters, 2, LayoutPreset::Large, 6);
+    let bands = BTreeSet::from_iter(findings.sources.iter().map(|source| source.min_members));
+    assert_eq!(bands, [6, 10].into());
 }
 
 /// The flood threshold is then only 50 sampled packets, which scans and backscatter must not reach.

@@ -53,4 +53,3 @@ pub trait Backend: Send {
         None::<&mut Session<BranchChannel>>
     }
 }
-

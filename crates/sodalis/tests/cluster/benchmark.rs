@@ -26,6 +26,16 @@ fn run_benchmark(options: &str, settings: &str) -> (bool, BTreeMap<String, f64>,
 }
 
 #[test]
+fn large_layout_gives_exact_results_from_a_smaller_upload() {
+    let (is_success, figures, stderr) =
+        run_benchmark("--epochs 1 --layout large --min-reporters 4", "");
+    assert!(is_success, "{stderr}");
+    assert_eq!((figures["epochs_published"], figures["epochs_wrong"]), (1.0, 0.0));
+    // An upload may be repeated on a busy machine, but a default one alone has 8.3 MB.
+    assert!(figures["upload_bytes_per_member_epoch"] < 8e6, "{figures:?}");
+}
+
+#[test]
 fn benchmark_reports_its_figures() {
     let (is_success, figures, stderr) = run_benchmark("--epochs 1", "");
     assert!(is_success, "{stderr}");

@@ -113,7 +113,8 @@ fn new_sources_with_many_children_in_every_epoch_hide_no_other_host() {
         let old_hosts = list_hosts(shard, 20_000, 1);
         let old_sources = list_sources(&old_hosts);
         let mut member = Member::new(Some(create_key(0)), shard, 0);
-        let new_sources = member.list_probes(20_000 + EPOCH_COUNT as u64 * new_source_count).split_off(20_000);
+        let new_sources =
+            member.list_probes(20_000 + EPOCH_COUNT as u64 * new_source_count).split_off(20_000);
         let mut named_hosts = BTreeSet::new();
         for new_sources in new_sources.chunks(new_source_count as usize) {
             let children = (new_sources.iter())
