@@ -29,6 +29,9 @@ impl<B: Backend> Descent<'_, B> {
         shard_index: usize,
         OpenedRoot { cells, votes }: OpenedRoot,
     ) -> Result<(), MpcError> {
+        if cells.is_empty() {
+            return Ok(());
+        }
         let create_node =
             |&cell| Node { index: layout.get_root_index(shard_index, cell), source: None };
         let nodes = cells.iter().map(create_node).collect();

@@ -112,7 +112,7 @@ impl RootCircuit {
 pub(super) struct OpenedRoot {
     /// The released cells.
     pub cells: Vec<usize>,
-    /// Each member's votes for them, if they have been read already.
+    /// Each member's votes for them, if they have been read already, as those of a compact root always are.
     pub votes: Option<Vec<SecretBits>>,
 }
 

@@ -155,3 +155,14 @@ fn large_layout_keeps_scattered_and_clustered_sources() {
         assert!(findings == compute_findings(&reports, 3), "stride={stride}");
     }
 }
+
+/// The shards are smaller than a bitmap of their cells, and all but one release nothing.
+#[test]
+fn large_layout_releases_a_single_source() {
+    let parameters = LayoutParameters::default().apply_preset(LayoutPreset::Large);
+    let (consortium, mut report) = (Consortium::new(&parameters, 3, 0), Report::default());
+    report.add_host(get_ipv4_host(7, 9), 1, Attributes::default());
+    let reports = vec![report; 3];
+    let findings = consortium.merge_both_ways(&consortium.build_sketches(&reports));
+    assert_eq!((findings.sources.len(), findings), (1, compute_findings(&reports, 3)));
+}
