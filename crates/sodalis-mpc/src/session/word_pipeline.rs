@@ -23,6 +23,9 @@ const BATCH_CHUNK_COUNT: usize = 4;
 /// The batches in flight. That bounds memory, and lets a root send 2 to 8 MB in each round.
 const WINDOW_BATCH_COUNT: usize = 16;
 
+/// No further batch starts while this many bytes are in flight, which high thresholds reach first.
+const WINDOW_BYTE_COUNT: usize = 16 << 20;
+
 /// Selects a layer by its index in the session, and adds errors to its products.
 #[cfg(test)]
 pub(super) type WordFault = (usize, fn(&mut [u64]));
@@ -177,10 +180,14 @@ impl<C: Channel> Session<C> {
         start_chunk: impl Fn(usize) -> Step<'a, T> + Sync,
     ) -> Result<(Vec<T>, SentReports), MpcError> {
         let mut reports = [(); 2].map(|()| Report::new_for_word_gates());
-        let (mut results, mut batches) = (Vec::new(), VecDeque::new());
+        let (mut results, mut batches) = (Vec::new(), VecDeque::<Batch<_>>::new());
         let mut batch_starts = (0..chunk_count).step_by(BATCH_CHUNK_COUNT);
         loop {
+            let sent_layers = batches.iter().flatten();
+            let byte_count: usize =
+                sent_layers.map(|(_, sent): &(_, SentLayer<T>)| sent.count_gate_bytes()).sum();
             let steps = if batches.len() < WINDOW_BATCH_COUNT
+                && byte_count < WINDOW_BYTE_COUNT
                 && let Some(start) = batch_starts.next()
             {
                 let chunks = start..chunk_count.min(start + BATCH_CHUNK_COUNT);
