@@ -40,6 +40,13 @@ run_checker() {
             -- --members 8 --collectors-per-member 2
 }
 
+check_upgrade() {
+    rm -rf target/upgrade &&
+        cargo build --release --locked --package sodalis --target-dir target &&
+        scripts/build-next-release.sh target/sodalis-next &&
+        scripts/check-upgrade.py --next-binary target/sodalis-next --directory target/upgrade
+}
+
 # Each test has its own process, and would otherwise start a thread for every CPU.
 thread_limit=4
 
@@ -61,6 +68,7 @@ extended)
     run_step run_checker 3 --fault-library target/release/examples/libmachine_faults.so \
         --rounds short-pauses,link-delays,wrong-clocks,distant-clocks,clocks-ahead,slow-nodes,new-version
     run_step check_lifecycle
+    run_step check_upgrade
     run_step scripts/check-installation.sh
     ;;
 *)
