@@ -23,9 +23,22 @@ Sharing the ties alone does little, because members disagree about the weights. 
 
 A bot waits 7.6 epochs on average for its turn. If 1% of the bots change in each epoch, about 7% of the current ones are therefore unlisted at any time, by calculation. A perfect round robin would hardly be better.
 
-The members need a shared notion of "new", and the ledger has one: a /24 is released at once, even without a row. So the /24s that the latest result has without a row, and the one before it lacks, precede the ring. With that, 99.0% of the current hosts are named at 1% churn. They take at most a quarter of the /24 rows of each shard. The first version had one limit for all shards, so new sources in one shard could take all its rows. By calculation, they can still stop the ring if 16,384 new /24s in every epoch each have four /28s. A member's own history was no option: the order would then show a prober whether the member had seen a source before.
+The members need a shared notion of "new", and the ledger has one: a /24 is released at once, even without a row. So the /24s that the latest result has without a row, and the one before it lacks, precede the ring. With that, 99.0% of the current hosts are named at 1% churn. They take at most a quarter of the /24 rows of each shard. The first version had one limit for all shards, so new sources in one shard could take all its rows. A member's own history was no option: the order would then show a prober whether the member had seen a source before.
 
 A gateway computes that set before the close, and never waits for it. A member that lacks the latest result uses the ring alone.
+
+## New sources with many children
+
+That limit counted /24s, and not their /28s. With 1,024 new /24s of four /28s each in every epoch of a shard, the ring got almost no /28 row: 3,893 of 20,000 other hosts were named in 20 epochs.
+
+| Option | Outcome |
+| --- | --- |
+| Cut the new sources' /28s at a quarter of the rows, or at a number for each source | Not built. A prober with new sources of its own would read from the cut whether the member has a /28 in a chosen source. |
+| Interleave the new sources with the ring | Not built. By calculation, the ring keeps 16% of the IPv4 rows and 1% of the IPv6 rows. |
+| Give priority only in every second epoch | Built. It depends on no secret, but names 97.4% of the hosts at 1% churn, instead of 99.0%. |
+| **Give no priority in a shard and epoch in which the new sources exceed a secret, fresh limit** | Chosen. Ordinary churn is below the limit, and is unchanged. |
+
+The limit is uniform between a quarter and a half of a level's rows. A prober sees only whether it was exceeded. By calculation, one /28 changes that probability by 1 in 1,024 in the default layout, and a source is new for one epoch, so the readings cannot be averaged. Between the two bounds, members disagree, so the new sources wait for their turn and the ring keeps at least half of the rows that are not heavy.
 
 ## What the order shows a prober
 

@@ -37,7 +37,7 @@ in a flat profile of calls and wake-ups, and **400 members still took 12.9 CPU-s
 **The two products.** A test for three votes is cubic, so it needs two layers. The sum over distinct voters of
 `a·b·c` has three correction terms. Squares are free, and the second layer's factor absorbs any multiple of `Σ a`.
 Choosing the functions of the locator so that the other two terms are of those kinds gives
-[`T`](../crates/sodalis-mpc/PROTOCOL.md#checks). Two earlier choices met the conditions with a test that is
+`T = R·(S³ + L) + S²`, with `S = Σ a`, `L = Σ (a + a² + a³)` and `R = Σ a/(1 + a)`. Two earlier choices met the conditions with a test that is
 zero for every even count. Prepared cells and rows keep the old polynomial, since they have far fewer products.
 
 ## The IPv6 shard stays one
@@ -66,3 +66,5 @@ computes for 0.1 s and waits for 31 rounds. Its bytes before the manifest remain
 - Row checks as word gates would share their round, and save IPv6 4 rounds of 31 with 400 members.
 - An outbreak's bytes are at 79 to 84 bits for each of about 76 cells of an expanded source. A syndrome of the masked
   votes is no shorter than 40 members' votes, at a miss probability of 2^-40.
+
+[Later changes](multilinear-threshold.md) replaced `T` with a polynomial for any threshold, and split the IPv6 shard in [the large layout](compact-root.md#the-ipv6-shards).
