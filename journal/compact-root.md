@@ -9,11 +9,11 @@ The aim was a layout of 3 MB, which no layout with that bitmap can meet.
 | Root | Upload | Status |
 | --- | ---: | --- |
 | The bitmap, with the large layout's smaller tables | 5.9 MB | Built, and available through the settings |
-| A mask of 16-cell rows, and a Reed-Solomon polynomial for the rows | 2.5 MB | The [prototype](../experiments/sharing/README.md) `polynomial_root` |
+| A mask of 16-cell rows, and a Reed-Solomon polynomial for the rows | 2.4 MB, computed | The [prototype](../experiments/sharing/README.md) `polynomial_root` |
 | **A mask of 64-cell words, and a retrieval table for the words** | 2.8 MB | Chosen |
-| A bitmap of /22s, opened first | 2.8 MB | Not built. It opens prefixes that are not in the result, and with many members nearly all of them. |
+| A bitmap of /22s, opened first | About 3 MB | Not built. It opens prefixes that are not in the result, and with many members nearly all of them. |
 | Distributed point functions | Over 8 MB | A key for 32,768 votes is larger than the bitmap. |
-| Half of the address space in each epoch | 4 MB | It moves votes to another epoch. |
+| Half of the address space in each epoch | About 4 MB | It moves votes to another epoch. |
 
 A compact root needs a proved product for each member and row, because a table cannot read as zero for the rows that it lacks. The proof's cost follows the
 number of rows, and a word gate multiplies 64 cells as cheaply as 16. So the prototype's rows would take four times the products, for
