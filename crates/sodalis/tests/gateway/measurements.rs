@@ -117,11 +117,14 @@ fn create_botnet_findings(mut hosts: Vec<u32>) -> Findings {
 
 /// `BOTNET_HOSTS` scattered hosts, a million by default, are released in each of 100 epochs, and 1%
 /// of them are replaced each time. The writes include the ledger's entry, but not its findings.
+/// `BOTNET_SETTINGS` is further text for `gateway.toml`, such as an `[enrichment]` table.
 #[test]
 #[ignore = "a measurement"]
 fn measure_botnet() {
     let host_count = std::env::var("BOTNET_HOSTS").map_or(1_000_000, |text| text.parse().unwrap());
-    let settings = "blocklist = { enforce = true, max_entries = 2_000_000 }";
+    let further_settings = std::env::var("BOTNET_SETTINGS").unwrap_or_default();
+    let settings =
+        &format!("blocklist.enforce = true\nblocklist.max_entries = 2_000_000\n{further_settings}");
     let (gateway, mut random) = (TestGateway::start_gateway(settings), StdRng::seed_from_u64(1));
     let addresses = 46 << 24..100 << 24;
     let mut hosts = Vec::from_iter((0..host_count).map(|_| random.random_range(addresses.clone())));
