@@ -27,6 +27,7 @@ mod saved_file;
 mod selector;
 mod sink;
 mod socket;
+mod source_changes;
 mod template_file;
 mod uplink;
 

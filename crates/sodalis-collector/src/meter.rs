@@ -109,6 +109,10 @@ fn search_ranges<T: Ord>(ranges: &[(T, T)], address: T) -> bool {
 }
 
 impl WatchedSources {
+    pub(crate) fn get_prefixes(&self) -> &[IpNet] {
+        &self.prefixes
+    }
+
     /// Returns `false` for most addresses outside the prefixes, given their leading 32 bits.
     #[inline]
     pub(crate) fn passes_filter(&self, leading_bits: u32) -> bool {

@@ -28,8 +28,8 @@ use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotal
 use crate::collector_list::CollectorList;
 use crate::frames::FrameSender;
 use crate::intake::{
-    BatchQueue, CollectorState, FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat,
-    PushCounts, get_batch_size,
+    BatchQueue, CollectorState, FrameReceipt, GatewayState, GetAssignment, GetSourceChanges,
+    GetVersions, Heartbeat, PushCounts, get_batch_size,
 };
 use crate::progress::{ListenerWatermarks, Progress};
 use crate::saved_file::SavedFile;
@@ -317,7 +317,11 @@ impl Uplink {
             let known = (self.state.lock().assignment.as_ref()).map(|it| (it.0, it.1.version));
             self.wait_for_gateway(|it| Some((it.incarnation, it.assignment_version)) != known)
                 .await;
-            match fetch_response(client, gateway, &GetAssignment).await {
+            let response = match self.fetch_source_changes(client, gateway).await {
+                Some(response) => response,
+                None => fetch_response(client, gateway, &GetAssignment).await,
+            };
+            match response {
                 (_, assignment) if assignment.timing.epoch_seconds == 0 => {
                     tracing::warn!("refusing the gateway's assignment: epoch_seconds is 0");
                 }
@@ -326,6 +330,26 @@ impl Uplink {
             // The response can be newer than the last heartbeat's.
             sleep(2 * COLLECTOR_HEARTBEAT_INTERVAL).await;
         }
+    }
+
+    /// Returns the current assignment, if it follows from the known one by changes of the watched sources.
+    async fn fetch_source_changes(
+        &self,
+        client: &Client,
+        gateway: &Peer,
+    ) -> Option<(u64, Arc<Assignment>)> {
+        let (incarnation, known) = self.state.lock().assignment.clone()?;
+        let sources = known.watched_sources.clone()?;
+        let request = GetSourceChanges { incarnation, known_version: known.version };
+        let steps = client.call_rpc(gateway, &request, COUNT_DELIVERY_TIMEOUT).await.ok()??;
+        let apply_steps = move || {
+            let old = sources.get_prefixes().to_vec();
+            let new = steps.iter().fold(old, |prefixes, step| step.apply_to(&prefixes));
+            let (version, watched_sources) =
+                (known.version + steps.len() as u64, Some(Arc::new(new.into())));
+            Arc::new(Assignment { version, watched_sources, ..Assignment::clone(&known) })
+        };
+        Some((incarnation, self.host.run_blocking(apply_steps).await))
     }
 
     async fn wait_for_gateway(&self, is_ahead: impl Fn(GatewayVersions) -> bool) {

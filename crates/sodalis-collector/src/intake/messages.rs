@@ -12,6 +12,7 @@ use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_message, enco
 use sodalis_protocol::{Epoch, LossCause, Name};
 
 use crate::progress::{MAX_LOSS_COUNT, Progress};
+use crate::source_changes::SourceChanges;
 use crate::{Assignment, ClockReading, CollectorHealth, TrafficTotals};
 
 /// The longest encoding of a [`CollectorState`]. An epoch takes up to 10 bytes, and a cause one.
@@ -139,6 +140,21 @@ impl Rpc for GetAssignment {
     const LANE: Lane = Lane::ControlPoll;
     /// With the gateway's incarnation.
     type Response = (u64, Arc<Assignment>);
+}
+
+/// Asks for the steps from a known assignment's watched sources to the current ones.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetSourceChanges {
+    pub incarnation: u64,
+    pub known_version: u64,
+}
+
+impl Rpc for GetSourceChanges {
+    const METHOD: &'static str = "intake.source_changes.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::ControlPoll;
+    /// One step for each later version. After `None`, the caller needs [`GetAssignment`].
+    type Response = Option<Vec<Arc<SourceChanges>>>;
 }
 
 /// Asks for the configuration versions that follow `known_version`.

@@ -44,7 +44,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use collectors::{CollectorStatus, RemovalError};
 pub use messages::{CollectorState, PushCounts};
 pub(crate) use messages::{
-    FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushFrame,
+    FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions, Heartbeat, PushFrame,
 };
 pub(crate) use queue::{BatchQueue, get_batch_size};
 
@@ -54,6 +54,7 @@ use self::merger::Merger;
 use crate::loss_monitor::MAX_TEMPLATE_DELAY;
 use crate::progress::ListenerWatermarks;
 use crate::saved_file::SavedFile;
+use crate::source_changes::{ChangeLog, SourceChanges};
 use crate::{
     Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, TrafficTotals,
     register_health_metrics,
@@ -111,6 +112,7 @@ struct Shared {
     start_time: Instant,
     timing: Timing,
     assignment: Mutex<Arc<Assignment>>,
+    source_changes: Mutex<ChangeLog>,
     traffic: Mutex<TrafficTotals>,
     member: watch::Sender<MemberSettings>,
     queue: Mutex<BatchQueue>,
@@ -177,6 +179,7 @@ impl Intake {
             clock,
             timing,
             assignment: Mutex::new(Arc::new(assignment)),
+            source_changes: Mutex::default(),
             traffic: Mutex::default(),
             member,
             queue: Mutex::new(BatchQueue::new(MAX_QUEUE_BYTES)),
@@ -314,9 +317,20 @@ impl Intake {
     /// Makes the collectors measure all traffic, and the part of it from `prefixes`. It indexes
     /// them on the calling thread, so that a large blocklist never delays a sketch.
     pub fn set_watched_sources(&self, prefixes: Vec<IpNet>) {
-        let watched_sources = Some(Arc::new(prefixes.into()));
+        let (sources, old) =
+            (crate::WatchedSources::from(prefixes), self.shared.assignment.lock().clone());
+        let changes = (old.watched_sources.as_ref())
+            .map(|old| SourceChanges::new(old.get_prefixes(), sources.get_prefixes()));
         let mut assignment = self.shared.assignment.lock();
         let version = assignment.version + 1;
+        if let Some(changes) = changes.filter(|_| assignment.version == old.version) {
+            self.shared.source_changes.lock().add_changes(
+                version,
+                changes,
+                sources.get_prefixes().len(),
+            );
+        }
+        let watched_sources = Some(Arc::new(sources));
         *assignment =
             Arc::new(Assignment { version, watched_sources, ..Assignment::clone(&assignment) });
     }

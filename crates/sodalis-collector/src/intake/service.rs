@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use super::Shared;
 use super::collectors::CollectorTable;
 use super::messages::{
-    FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts, PushFrame,
+    FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions, Heartbeat,
+    PushCounts, PushFrame,
 };
 use crate::ClockAccuracy;
 
@@ -21,6 +22,11 @@ pub(super) fn add_routes(router: &mut Router, shared: &Arc<Shared>) {
     router.add_route(shared, |shared, caller, beat| ready(shared.handle_heartbeat(caller, beat)));
     router.add_route(shared, |shared, _, GetAssignment| {
         ready(Ok((shared.incarnation, shared.assignment.lock().clone())))
+    });
+    router.add_route(shared, |shared, _, GetSourceChanges { incarnation, known_version }| {
+        let version = shared.assignment.lock().version;
+        let changes = shared.source_changes.lock().list_changes(known_version, version);
+        ready(Ok(changes.filter(|_| incarnation == shared.incarnation)))
     });
     router.add_route(shared, |shared, _, GetVersions { known_version }| {
         ready(Ok(shared.consortium.borrow().get_next_versions(known_version).to_vec()))

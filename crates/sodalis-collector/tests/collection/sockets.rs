@@ -261,3 +261,39 @@ fn documented_configurations_are_valid() {
         assert_eq!(settings.exporters.len(), 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn collector_process_downloads_only_the_changes_of_the_watched_sources() {
+    let mut gateway = TestGateway::start_gateway();
+    let (uplink, _task) = gateway.connect_uplink().await;
+    let set_sources = |gateway: &TestGateway, first_index: u32| {
+        let get_host = |index| std::net::Ipv4Addr::from_bits((11 << 24) + 2 * index);
+        let hosts = (first_index..first_index + 20_000)
+            .map(|index| std::net::IpAddr::from(get_host(index)));
+        gateway.intake.set_watched_sources(hosts.map(Into::into).collect());
+    };
+    // Returns the bytes of the largest response.
+    let wait_for_assignment = async |gateway: &TestGateway| {
+        let encode_assignment = |sink: &dyn CountSink| {
+            sink.get_assignment().map(|it| sodalis_protocol::rpc::encode_message(&it.0))
+        };
+        let expected = encode_assignment(&gateway.intake);
+        wait_until("the assignments are equal", || encode_assignment(&*uplink) == expected).await;
+        gateway.link.transfers.lock().drain(..).map(|transfer| transfer.2).max().unwrap()
+    };
+    set_sources(&gateway, 0);
+    assert!(wait_for_assignment(&gateway).await > 100_000);
+    for first_index in [10, 30, 20] {
+        set_sources(&gateway, first_index);
+    }
+    assert!(wait_for_assignment(&gateway).await < 1000);
+
+    let mut member = crate::support::get_member_settings();
+    member.address_space.push("45.0.0.0/16".parse().unwrap());
+    gateway.intake.update_member(member).unwrap();
+    set_sources(&gateway, 21);
+    wait_for_assignment(&gateway).await;
+    gateway.restart_gateway();
+    (0..9).for_each(|first_index| set_sources(&gateway, first_index));
+    wait_for_assignment(&gateway).await;
+}
