@@ -20,8 +20,11 @@ use crate::{Channel, Kernel, MessageKind, MpcError};
 /// The chunks that share a message, and so the most threads that a session uses.
 const BATCH_CHUNK_COUNT: usize = 4;
 
-/// The batches in flight. That bounds memory, and lets a root send 2 MB in each round.
-const WINDOW_BATCH_COUNT: usize = 4;
+/// The batches in flight. That bounds memory, and lets a root send 2 to 8 MB in each round.
+const WINDOW_BATCH_COUNT: usize = 16;
+
+/// No further batch starts while this many bytes are in flight, which high thresholds reach first.
+const WINDOW_BYTE_COUNT: usize = 16 << 20;
 
 /// Selects a layer by its index in the session, and adds errors to its products.
 #[cfg(test)]
@@ -31,7 +34,7 @@ pub(super) type WordFault = (usize, fn(&mut [u64]));
 struct SentLayer<'a, T> {
     /// Unique in the session. It selects the stream of masks and the proof's keys.
     index: usize,
-    layer: WordLayer,
+    layer: WordLayer<'a>,
     continuation: Continuation<'a, T>,
     /// The components of the outputs, without the peers' terms.
     outputs: [SecretBuffer<WordRow>; 2],
@@ -177,10 +180,14 @@ impl<C: Channel> Session<C> {
         start_chunk: impl Fn(usize) -> Step<'a, T> + Sync,
     ) -> Result<(Vec<T>, SentReports), MpcError> {
         let mut reports = [(); 2].map(|()| Report::new_for_word_gates());
-        let (mut results, mut batches) = (Vec::new(), VecDeque::new());
+        let (mut results, mut batches) = (Vec::new(), VecDeque::<Batch<_>>::new());
         let mut batch_starts = (0..chunk_count).step_by(BATCH_CHUNK_COUNT);
         loop {
+            let sent_layers = batches.iter().flatten();
+            let byte_count: usize =
+                sent_layers.map(|(_, sent): &(_, SentLayer<T>)| sent.count_gate_bytes()).sum();
             let steps = if batches.len() < WINDOW_BATCH_COUNT
+                && byte_count < WINDOW_BYTE_COUNT
                 && let Some(start) = batch_starts.next()
             {
                 let chunks = start..chunk_count.min(start + BATCH_CHUNK_COUNT);
@@ -213,24 +220,25 @@ impl<C: Channel> Session<C> {
 
     fn send_batch<'a, T: Send>(
         &mut self,
-        layers: Batch<(WordLayer, Continuation<'a, T>)>,
+        layers: Batch<(WordLayer<'a>, Continuation<'a, T>)>,
     ) -> Result<Batch<SentLayer<'a, T>>, MpcError> {
         let tasks: Vec<_> = layers.into_iter().map(|layer| (self.take_index(), layer)).collect();
-        let prove_layer = |(index, (chunk, (layer, continuation))): (_, (_, (WordLayer, _)))| {
-            let [first, second, mut products] = layer.sum_local_products(self.kernel);
-            #[cfg(test)]
-            if let Some((_, add_errors)) = self.word_fault.filter(|fault| fault.0 == index) {
-                add_errors(bytemuck::cast_slice_mut(&mut products));
-            }
-            let mut sent = SentLayer { index, layer, continuation, outputs: [first, second] };
-            let messages = sent.prove_products(
-                self.kernel,
-                &self.peers.prover_keys,
-                &self.sent_digest,
-                &mut products,
-            );
-            ((chunk, sent), messages)
-        };
+        let prove_layer =
+            |(index, (chunk, (layer, continuation))): (_, (_, (WordLayer<'a>, _)))| {
+                let [first, second, mut products] = layer.sum_local_products(self.kernel);
+                #[cfg(test)]
+                if let Some((_, add_errors)) = self.word_fault.filter(|fault| fault.0 == index) {
+                    add_errors(bytemuck::cast_slice_mut(&mut products));
+                }
+                let mut sent = SentLayer { index, layer, continuation, outputs: [first, second] };
+                let messages = sent.prove_products(
+                    self.kernel,
+                    &self.peers.prover_keys,
+                    &self.sent_digest,
+                    &mut products,
+                );
+                ((chunk, sent), messages)
+            };
         let (batch, messages): (Batch<_>, Vec<_>) =
             self.parallelism.map_tasks(tasks.into_iter(), prove_layer).into_iter().unzip();
         let (mut gates, mut challenges) = (Vec::new(), Vec::new());
