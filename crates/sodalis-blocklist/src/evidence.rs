@@ -33,12 +33,15 @@ pub struct Evidence {
     pub kinds: FlagSet<Kind>,
     pub vectors: FlagSet<Vector>,
     pub services: FlagSet<Service>,
+    /// Whether a result has given the host the role of a reflector, also without naming its vector.
+    #[serde(skip)]
+    pub has_reflected: bool,
 }
 
 impl From<&Source> for Evidence {
     fn from(source: &Source) -> Self {
         let Source { min_members, min_packets, kinds, vectors, services, .. } = *source;
-        Self { min_members, min_packets, kinds, vectors, services }
+        Self { min_members, min_packets, kinds, vectors, services, has_reflected: false }
     }
 }
 
@@ -64,6 +67,7 @@ impl Evidence {
             kinds: unite_flags(self.kinds, other.kinds),
             vectors: unite_flags(self.vectors, other.vectors),
             services: unite_flags(self.services, other.services),
+            has_reflected: self.has_reflected || other.has_reflected,
         }
     }
 
@@ -88,6 +92,7 @@ impl Evidence {
             } else {
                 FlagSet::default()
             },
+            has_reflected: roles.contains_flag(Role::Reflector),
             ..self
         }
     }
@@ -105,7 +110,7 @@ impl Evidence {
         let has_unnamed_flood = self.kinds.contains_flag(Kind::Flood) && self.vectors.is_empty();
         if has_reflection(self.vectors) {
             Action::RateLimit
-        } else if self.kinds.is_empty() || has_unnamed_flood {
+        } else if self.kinds.is_empty() || has_unnamed_flood || self.has_reflected {
             Action::Monitor
         } else {
             Action::Block
@@ -163,5 +168,18 @@ mod tests {
     fn reflector_without_an_agreed_vector_is_not_blocked() {
         let (action, _) = describe_host(&[Vector::Syn], &[Role::Flooder, Role::Reflector]);
         assert_eq!(action, Action::Monitor);
+    }
+
+    #[test]
+    fn direct_flood_in_another_epoch_does_not_get_such_a_reflector_blocked() {
+        let (kinds, vectors) =
+            (FlagSet::from_iter([Kind::Flood]), FlagSet::from_iter([Vector::Syn]));
+        let source = Evidence { kinds, vectors, ..Evidence::default() };
+        let [reflector, flooder] = [Role::Reflector, Role::Flooder]
+            .map(|role| source.restrict_to_roles(FlagSet::from_iter([role])));
+        assert_eq!(flooder.get_action(), Action::Block);
+        for merged in [reflector.merge_with(flooder), flooder.merge_with(reflector)] {
+            assert_eq!(merged.get_action(), Action::Monitor);
+        }
     }
 }

@@ -34,7 +34,7 @@ struct StoredRow {
 pub(crate) struct StoredEvidence(pub u16, pub u64, pub [u64; 3]);
 
 impl From<Evidence> for StoredEvidence {
-    fn from(Evidence { min_members, min_packets, kinds, vectors, services }: Evidence) -> Self {
+    fn from(Evidence { min_members, min_packets, kinds, vectors, services, .. }: Evidence) -> Self {
         Self(min_members, min_packets, [kinds.to_bits(), vectors.to_bits(), services.to_bits()])
     }
 }
@@ -49,6 +49,7 @@ impl From<StoredEvidence> for Evidence {
             kinds: FlagSet::from_bits(kinds),
             vectors: FlagSet::from_bits(vectors),
             services: FlagSet::from_bits(services),
+            ..Self::default()
         }
     }
 }
