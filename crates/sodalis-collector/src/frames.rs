@@ -16,8 +16,8 @@ use sodalis_net::timeouts::{COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY};
 use sodalis_protocol::Epoch;
 use tokio::time::Instant;
 
-use crate::intake::PushFrame;
 use crate::link_rate::LinkRate;
+use crate::messages::PushFrame;
 
 const MIN_FRAME_BYTES: usize = 512;
 /// Each round trip without a late frame adds this fraction to the size.
@@ -265,7 +265,7 @@ impl FrameSender {
 
 /// Joins the frames of one collector process, which can arrive twice and in any order.
 #[derive(Default)]
-pub(crate) struct FrameAssembler {
+pub struct FrameAssembler {
     /// The stream from `start_offset` to its first gap, which is less than a message.
     stream: BytesMut,
     start_offset: u64,

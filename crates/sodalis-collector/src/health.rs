@@ -24,7 +24,7 @@ pub struct CollectorHealth {
 }
 
 impl CollectorHealth {
-    pub(crate) fn update_listener(&mut self, health: ListenerHealth) {
+    pub fn update_listener(&mut self, health: ListenerHealth) {
         match self.listeners.binary_search_by_key(&health.address, |listener| listener.address) {
             Ok(index) => self.listeners[index] = health,
             Err(index) => self.listeners.insert(index, health),

@@ -1,7 +1,7 @@
 //! The collector: receives export datagrams, and turns them into counts of suspicious traffic.
 //!
 //! Each listener has its own thread, decoder and counter. Counts go to a [`CountSink`]: the
-//! gateway's [`Intake`](crate::intake::Intake) in the same process, or an [`Uplink`] to it.
+//! gateway's `Intake` in the same process, or an [`Uplink`] to it.
 
 mod approvals;
 mod arrival_clock;
@@ -13,14 +13,16 @@ mod exporter_summary;
 mod forwarder;
 mod frames;
 mod health;
-pub mod intake;
+pub mod link;
 mod link_rate;
 mod listener;
 mod loss_monitor;
+mod messages;
 mod meter;
 mod metrics;
 mod process;
 mod progress;
+mod queue;
 mod reading;
 mod receive_call;
 mod saved_file;
@@ -46,9 +48,11 @@ pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
 pub use exporter_summary::OtherExporters;
 pub use frames::LinkSettings;
 pub use health::{CollectorHealth, ListenerHealth};
+pub use loss_monitor::MAX_TEMPLATE_DELAY;
 pub use meter::{TrafficTotals, WatchedSources};
-pub(crate) use metrics::register_health_metrics;
+pub use metrics::register_health_metrics;
 pub use process::run_collector;
+pub use saved_file::{FileContent, SavedFile};
 pub use sink::{Assignment, CountSink};
 pub use sodalis_net::time::{ClockAccuracy, ClockReading, LocalTime, MAX_TIME_ERROR_MILLIS};
 pub use uplink::{CollectorReplaced, Uplink};

@@ -31,7 +31,7 @@ const MAX_IDLE_WAIT: Duration = Duration::from_millis(50);
 /// that the consortium's time may have.
 const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(MAX_TIME_ERROR_MILLIS);
 /// The longest usual interval at which an exporter repeats its templates.
-pub(crate) const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
+pub const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
 /// An exporter whose template was lost sends more data within this time: an active timeout of a
 /// minute, and a margin.
 pub(crate) const MAX_SKIPPED_DATA_INTERVAL: Duration = Duration::from_secs(90);

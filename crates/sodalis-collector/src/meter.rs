@@ -109,7 +109,7 @@ fn search_ranges<T: Ord>(ranges: &[(T, T)], address: T) -> bool {
 }
 
 impl WatchedSources {
-    pub(crate) fn get_prefixes(&self) -> &[IpNet] {
+    pub fn get_prefixes(&self) -> &[IpNet] {
         &self.prefixes
     }
 

@@ -47,7 +47,7 @@ const EXPORTER_COUNTERS: [Definition<ExporterCounters>; 16] = [
 ];
 
 /// Registers the counters of the collectors that `list_collectors` returns at each scrape.
-pub(crate) fn register_health_metrics(
+pub fn register_health_metrics(
     registry: &mut Registry,
     list_collectors: impl Fn() -> Vec<(Name, CollectorHealth)> + Send + Sync + 'static,
 ) {

@@ -38,7 +38,7 @@ impl Progress {
 
 /// The epoch that each listener of one collector is counting.
 #[derive(Default)]
-pub(crate) struct ListenerWatermarks(BTreeMap<SocketAddr, Epoch>);
+pub struct ListenerWatermarks(BTreeMap<SocketAddr, Epoch>);
 
 impl ListenerWatermarks {
     pub fn advance_listener(&mut self, address: SocketAddr, epoch: Epoch, progress: &mut Progress) {

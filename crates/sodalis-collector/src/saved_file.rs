@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
-pub(crate) trait FileContent:
+pub trait FileContent:
     Clone + Default + PartialEq + Serialize + DeserializeOwned + Send + 'static
 {
     const PATH: &'static str;
@@ -23,7 +23,7 @@ pub(crate) trait FileContent:
     fn apply_source(&self, source: &Self::Source) -> Self;
 }
 
-pub(crate) struct SavedFile<T> {
+pub struct SavedFile<T> {
     host: Arc<dyn Host>,
     /// What was last read or written.
     content: Mutex<T>,

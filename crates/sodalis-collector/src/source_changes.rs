@@ -11,7 +11,7 @@ const MAX_LOG_LENGTH: usize = 64;
 
 /// What turns the watched sources of one assignment into those of the next.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SourceChanges {
+pub struct SourceChanges {
     /// Both are in ascending order.
     removed: Vec<IpNet>,
     added: Vec<IpNet>,
@@ -43,7 +43,7 @@ impl SourceChanges {
 
 /// The newest changes, each with the version of the assignment that it gives.
 #[derive(Default)]
-pub(crate) struct ChangeLog(VecDeque<(u64, Arc<SourceChanges>)>);
+pub struct ChangeLog(VecDeque<(u64, Arc<SourceChanges>)>);
 
 impl ChangeLog {
     /// Keeps only as many changes as are shorter, together, than the `prefix_count` of the whole set.

@@ -27,11 +27,12 @@ use tokio::time::{Instant, MissedTickBehavior, sleep};
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
 use crate::collector_list::CollectorList;
 use crate::frames::FrameSender;
-use crate::intake::{
-    BatchQueue, CollectorState, FrameReceipt, GatewayState, GetAssignment, GetSourceChanges,
-    GetVersions, Heartbeat, PushCounts, get_batch_size,
+use crate::messages::{
+    CollectorState, FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions,
+    Heartbeat, PushCounts,
 };
 use crate::progress::{ListenerWatermarks, Progress};
+use crate::queue::{BatchQueue, get_batch_size};
 use crate::saved_file::SavedFile;
 use crate::{ClockAccuracy, LinkSettings, LocalTime};
 

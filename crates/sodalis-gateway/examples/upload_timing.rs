@@ -15,7 +15,6 @@ use nix::sched::{CpuSet, sched_setaffinity};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_collector::{Collector, CollectorSettings};
 use sodalis_detect::MemberSettings;
 use sodalis_gateway::{
@@ -27,6 +26,7 @@ use sodalis_generator::{
     UdpSink,
 };
 use sodalis_host::{SystemHost, get_unix_millis, start_compute_threads};
+use sodalis_intake::{Intake, IntakeParameters};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::member_api::{
     GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShard,

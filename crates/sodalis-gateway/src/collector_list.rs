@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use sodalis_collector::intake::Intake;
+use sodalis_intake::Intake;
 use sodalis_ledger::LedgerError;
 use sodalis_protocol::Epoch;
 

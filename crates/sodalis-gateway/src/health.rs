@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::Serialize;
-use sodalis_collector::intake::{FlowHistory, Intake};
+use sodalis_intake::{FlowHistory, Intake};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::ledger::{AbortReason, Entry, Status};
 use sodalis_protocol::{Epoch, GroupId, Party};

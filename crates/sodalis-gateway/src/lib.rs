@@ -208,7 +208,7 @@ impl Gateway {
         &self.clock
     }
 
-    pub fn create_intake_clock(&self) -> sodalis_collector::intake::Clock {
+    pub fn create_intake_clock(&self) -> sodalis_intake::Clock {
         let (clock, host) = (self.clock.clone(), self.host.clone());
         Arc::new(move || clock.take_reading(host.get_unix_millis()))
     }

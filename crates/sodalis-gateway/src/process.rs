@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_collector::{ApprovalFollower, Collector, CollectorSettings};
 use sodalis_host::{
     Host, ReloadSignal, Termination, shorten_time_slice, start_compute_threads,
     wait_for_termination,
 };
+use sodalis_intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_ledger::Participant;
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;

@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sodalis_collector::intake::ClosedEpoch;
+use sodalis_intake::ClosedEpoch;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use tokio::sync::{mpsc, oneshot};

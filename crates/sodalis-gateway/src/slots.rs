@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt};
-use sodalis_collector::intake::ClosedEpoch;
+use sodalis_intake::ClosedEpoch;
 use sodalis_net::time::MAX_TIME_ERROR_MILLIS;
 use sodalis_protocol::ledger::{Entry, Status};
 use sodalis_protocol::{Epoch, Gap, Loss, LossCause};

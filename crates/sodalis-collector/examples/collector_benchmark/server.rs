@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_collector::{Collector, CollectorSettings};
 use sodalis_detect::MemberSettings;
 use sodalis_flow::ExporterSettings;
 use sodalis_generator::AddressPlan;
 use sodalis_host::SystemHost;
+use sodalis_intake::{Intake, IntakeParameters};
 use sodalis_net::Router;
 use sodalis_protocol::Party;
 use sodalis_protocol::testing::TestConsortium;

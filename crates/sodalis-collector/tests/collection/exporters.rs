@@ -5,12 +5,12 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sodalis_collector::intake::Intake;
 use sodalis_collector::{
     Assignment, Collector, CollectorSettings, CountSink, ListenerHealth, TrafficTotals,
 };
 use sodalis_detect::{Counts, Detector, MemberSettings};
 use sodalis_generator::{DatagramSink, Exporter, FlowRecord, Format};
+use sodalis_intake::Intake;
 use sodalis_protocol::{DetectionSettings, Epoch, LossCause};
 
 use crate::support::*;

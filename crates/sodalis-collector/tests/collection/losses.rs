@@ -3,10 +3,10 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sodalis_collector::intake::{FlowHistory, RemovalError};
 use sodalis_collector::{ClockAccuracy, CountSink, ListenerHealth, Uplink};
 use sodalis_detect::Counts;
 use sodalis_flow::{Decoder, ExporterPolicy};
+use sodalis_intake::{FlowHistory, RemovalError};
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
 use sodalis_protocol::LossCause::{self, *};
 use sodalis_protocol::testing::TestConsortium;

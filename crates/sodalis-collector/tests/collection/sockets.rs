@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
-use sodalis_collector::intake::Intake;
 use sodalis_collector::{
     Assignment, Collector, CollectorSettings, CountSink, ForwardSettings, ListenerHealth,
     TrafficTotals,
@@ -13,6 +12,7 @@ use sodalis_collector::{
 use sodalis_detect::Counts;
 use sodalis_flow::ExporterSettings;
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
+use sodalis_intake::Intake;
 use sodalis_protocol::{Epoch, Gap, LossCause};
 
 use crate::support::*;

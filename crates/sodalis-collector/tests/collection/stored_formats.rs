@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use sodalis_collector::CountSink;
-use sodalis_collector::intake::RemovalError;
+use sodalis_intake::RemovalError;
 
 use crate::support::*;
 use crate::window_file::{CHANGES_DIRECTORY, SCANNER, WINDOW_FILE, count_restored_probes};

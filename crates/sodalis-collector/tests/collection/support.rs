@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_collector::{ClockAccuracy, ClockReading, CountSink, LocalTime, Uplink};
 use sodalis_detect::{Counter, Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_host::{Disk, Host, Job, SystemHost};
+use sodalis_intake::{Intake, IntakeParameters};
 use sodalis_net::{CallError, Caller, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, DetectionSettings, Epoch, LossCause, Party};

@@ -12,11 +12,14 @@ use crate::report::output::{Output, PrefixVote};
 use crate::scan::row::{COUNT_SCALE, SaturatingSet};
 use crate::settings::Rules;
 
+/// Records that cover this time may be a whole pulse.
+const MIN_LONG_SECONDS: f32 = 15.0;
+
 /// The votes that one partition has found in one epoch.
 #[derive(Default)]
 pub struct NewVotes {
-    /// Each with whether its newest records cover several epochs.
-    votes: Vec<(PrefixVote, bool)>,
+    /// Each with the epochs that its newest records cover.
+    votes: Vec<(PrefixVote, f32)>,
     pub output: Output,
     /// The UDP source ports of the reported reflectors.
     pub reflection_ports: HashSet<u16>,
@@ -40,7 +43,7 @@ impl NewVotes {
                 if rows.iter().any(FloodRow::is_current) && is_reported(prefix, rows) {
                     let current_rows = rows.iter().filter(|row| row.is_current());
                     let span = current_rows.clone().map(FloodRow::get_span).reduce(Span::extend_to);
-                    let is_long = span.is_some_and(|span| span.count_epochs() >= 1.5);
+                    let epoch_count = span.map_or(1.0, Span::count_epochs);
                     let vectors = current_rows.map(FloodRow::get_reported_vector).collect();
                     let mut attributes =
                         Attributes::default().with_kind(Kind::Flood).with_vectors(vectors);
@@ -48,7 +51,7 @@ impl NewVotes {
                         attributes |= self.measure_source(prefix, rows, vectors);
                     }
                     let weight = (sum_samples(rows) * COUNT_SCALE as f32) as u64;
-                    self.votes.push((PrefixVote::new(prefix, weight, attributes), is_long));
+                    self.votes.push((PrefixVote::new(prefix, weight, attributes), epoch_count));
                 }
             }
         }
@@ -123,7 +126,7 @@ struct HeldVote {
 /// their votes coincide only if each repeats them.
 ///
 /// A member that exports often renews its vote throughout a pulse. One that gets the whole pulse in one
-/// export votes once, so a new vote for records of several epochs lasts half a flood window longer.
+/// export votes once, so a new vote for long records lasts half a flood window longer.
 #[derive(Default)]
 pub struct HeldVotes(Vec<HeldVote>);
 
@@ -137,7 +140,9 @@ impl HeldVotes {
         self.0
             .retain(|it| get_age(it) < window_epochs + it.added_epoch_count.min(window_epochs / 2));
         let had_votes = !self.0.is_empty();
-        self.0.extend(new_votes.votes.drain(..).map(|(vote, is_long)| {
+        self.0.extend(new_votes.votes.drain(..).map(|(vote, epoch_count)| {
+            let is_long =
+                epoch_count > 1.0 && epoch_count * rules.epoch_seconds as f32 >= MIN_LONG_SECONDS;
             let added_epoch_count = if is_long { window_epochs / 2 } else { 0 };
             HeldVote { vote, epoch, added_epoch_count }
         }));

@@ -15,7 +15,7 @@ use sodalis_blocklist::{
     PrefixSet, Protection, ProtectionReason, Selections, StoredEntry, canonicalize_prefix,
     find_unreachable_min_members, list_protections,
 };
-use sodalis_collector::intake::Intake;
+use sodalis_intake::Intake;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use sodalis_collector::intake::RemovalError;
+use sodalis_intake::RemovalError;
 use sodalis_protocol::Name;
 
 use super::error::{ApiError, ApiResult};

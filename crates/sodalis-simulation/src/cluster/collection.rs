@@ -4,11 +4,11 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_collector::{Assignment, CountSink, Uplink};
 use sodalis_detect::{Counter, Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_gateway::Gateway;
+use sodalis_intake::{Intake, IntakeParameters};
 use sodalis_ledger::VersionStore;
 use sodalis_net::Peer;
 use sodalis_protocol::{Epoch, Name, Party};

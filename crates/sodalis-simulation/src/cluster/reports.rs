@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use sodalis_collector::intake::ClosedEpoch;
 use sodalis_gateway::ReportSource;
+use sodalis_intake::ClosedEpoch;
 use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::ledger::Manifest;
 use sodalis_protocol::testing::TestConsortium;

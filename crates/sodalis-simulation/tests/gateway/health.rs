@@ -1,8 +1,8 @@
 //! The problems that a gateway reports, and which of them make it unhealthy.
 
-use sodalis_collector::intake::{Intake, IntakeParameters};
 use sodalis_detect::MemberSettings;
 use sodalis_host::Host;
+use sodalis_intake::{Intake, IntakeParameters};
 use sodalis_protocol::config::Approvals;
 use sodalis_protocol::ledger::{Outcome, UnsignedEntry};
 use sodalis_protocol::testing::TestConsortium;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use sodalis_collector::intake::{CollectorState, PushCounts};
+use sodalis_collector::link::{CollectorState, PushCounts};
 use sodalis_net::catalog::{TreeDecoder, decode_tree, list_procedures};
 use sodalis_protocol::epoch::{GroupState, Record};
 use sodalis_protocol::release::{KnownReleases, ListReleases, ReportRelease};

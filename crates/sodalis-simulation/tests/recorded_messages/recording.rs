@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sodalis_aggregator::{ChangeNodes, FoundGroup, ListDegradedPaths, ProposeCheckpoint};
-use sodalis_collector::intake::PushCounts;
+use sodalis_collector::link::PushCounts;
 use sodalis_collector::{CollectorHealth, ListenerHealth};
 use sodalis_detect::Counter;
 use sodalis_flow::{ExporterHealth, FlowRecord, Rejections};

@@ -6,17 +6,14 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use serde::Serialize;
+use sodalis_collector::link::{CollectorState, FrameAssembler, Progress, PushFrame};
+use sodalis_collector::{CollectorHealth, ListenerHealth};
 use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_ARRIVAL_TIMEOUT, MAX_COUNT_DELAY,
 };
 use sodalis_protocol::release::Release;
 use sodalis_protocol::{Epoch, Loss, LossCause, Name};
 use tokio::time::Instant;
-
-use super::{CollectorState, PushFrame};
-use crate::frames::FrameAssembler;
-use crate::progress::Progress;
-use crate::{CollectorHealth, ListenerHealth};
 
 /// Two of the longest epochs, so that a forgotten process cannot repeat usable counts.
 const INSTANCE_RETENTION: Duration = Duration::from_secs(7200);

@@ -4,13 +4,13 @@
 //! Collectors label counts with the epoch in which their records arrived. The counts wait in a
 //! queue until that epoch is the open one, and a background task then feeds them to the detector.
 //! An epoch closes when every running collector has confirmed it, and all its counts are merged.
+//!
+//! The integration tests of `sodalis-collector` cover both ends of the link, and so this crate.
 
 mod collector_file;
 mod collectors;
 mod merge_tasks;
 mod merger;
-mod messages;
-mod queue;
 mod service;
 mod window_file;
 mod window_log;
@@ -29,6 +29,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+use sodalis_collector::link::{BatchQueue, ChangeLog, ListenerWatermarks, SourceChanges};
+use sodalis_collector::{
+    Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, MAX_TEMPLATE_DELAY,
+    SavedFile, TrafficTotals, WatchedSources, register_health_metrics,
+};
 use sodalis_detect::{Counts, EpochReport, Evidence, MemberSettings, SettingsError};
 use sodalis_host::Host;
 use sodalis_net::Router;
@@ -42,23 +47,10 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::{CollectorStatus, RemovalError};
-pub use messages::{CollectorState, PushCounts};
-pub(crate) use messages::{
-    FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions, Heartbeat, PushFrame,
-};
-pub(crate) use queue::{BatchQueue, get_batch_size};
 
 use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
 use self::merger::Merger;
-use crate::loss_monitor::MAX_TEMPLATE_DELAY;
-use crate::progress::ListenerWatermarks;
-use crate::saved_file::SavedFile;
-use crate::source_changes::{ChangeLog, SourceChanges};
-use crate::{
-    Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, TrafficTotals,
-    register_health_metrics,
-};
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
@@ -318,7 +310,7 @@ impl Intake {
     /// them on the calling thread, so that a large blocklist never delays a sketch.
     pub fn set_watched_sources(&self, prefixes: Vec<IpNet>) {
         let (sources, old) =
-            (crate::WatchedSources::from(prefixes), self.shared.assignment.lock().clone());
+            (WatchedSources::from(prefixes), self.shared.assignment.lock().clone());
         let changes = (old.watched_sources.as_ref())
             .map(|old| SourceChanges::new(old.get_prefixes(), sources.get_prefixes()));
         let mut assignment = self.shared.assignment.lock();

@@ -36,7 +36,7 @@ pub struct PushCounts {
 /// A part of the stream of encoded [`PushCounts`], or only padding. Numbers are little-endian arrays,
 /// whose encoding has a fixed size.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PushFrame {
+pub struct PushFrame {
     /// Drawn at the collector's start.
     pub instance: u64,
     /// The start of the first message that no gateway process has confirmed.
@@ -60,7 +60,7 @@ impl Rpc for PushFrame {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FrameReceipt {
+pub struct FrameReceipt {
     pub incarnation: u64,
     /// The position of the first byte of the stream that the gateway lacks.
     pub received_offset: [u8; 8],
@@ -69,7 +69,7 @@ pub(crate) struct FrameReceipt {
 /// Shows that a collector is running. It never queues behind a [`PushFrame`], so the gateway can
 /// tell a backlog from an outage.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
+pub struct Heartbeat {
     pub instance: u64,
     /// From the previous response, also of an earlier process of the collector.
     pub expected_collectors: BTreeSet<Name>,
@@ -109,7 +109,7 @@ impl Heartbeat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GatewayState {
+pub struct GatewayState {
     /// Drawn at the gateway's start.
     pub incarnation: u64,
     pub clock: ClockReading,
@@ -132,7 +132,7 @@ impl Rpc for Heartbeat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetAssignment;
+pub struct GetAssignment;
 
 impl Rpc for GetAssignment {
     const METHOD: &'static str = "intake.assignment.v1";
@@ -144,7 +144,7 @@ impl Rpc for GetAssignment {
 
 /// Asks for the steps from a known assignment's watched sources to the current ones.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetSourceChanges {
+pub struct GetSourceChanges {
     pub incarnation: u64,
     pub known_version: u64,
 }
@@ -159,7 +159,7 @@ impl Rpc for GetSourceChanges {
 
 /// Asks for the configuration versions that follow `known_version`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetVersions {
+pub struct GetVersions {
     pub known_version: u32,
 }
 

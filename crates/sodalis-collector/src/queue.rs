@@ -9,12 +9,12 @@ use sodalis_protocol::Epoch;
 /// Charged for each batch, so that the bound also holds for many small ones.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 
-pub(crate) fn get_batch_size(counts: &Counts) -> usize {
+pub fn get_batch_size(counts: &Counts) -> usize {
     counts.get_byte_count() + BATCH_OVERHEAD_BYTES
 }
 
 /// When full, it discards its oldest batches.
-pub(crate) struct BatchQueue {
+pub struct BatchQueue {
     /// Keyed by epoch and order of arrival.
     batches: BTreeMap<(Epoch, u64), Counts>,
     pushed_batch_count: u64,

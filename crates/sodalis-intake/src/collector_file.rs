@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use std::io;
 
 use serde::{Deserialize, Serialize, Serializer};
+use sodalis_collector::FileContent;
 use sodalis_protocol::Name;
 
 use super::Intake;
 use super::collectors::CollectorTable;
-use crate::saved_file::FileContent;
 
 /// Format 1 lacks the key `format`, and is read in the same way. The key `process_counts` is ignored.
 const FORMAT: u32 = 2;

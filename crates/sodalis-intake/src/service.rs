@@ -4,6 +4,11 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sodalis_collector::ClockAccuracy;
+use sodalis_collector::link::{
+    FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions, Heartbeat,
+    PushCounts, PushFrame,
+};
 use sodalis_net::{CallError, Caller, Router};
 use sodalis_protocol::Name;
 use sodalis_protocol::rpc::decode_message;
@@ -11,11 +16,6 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::collectors::CollectorTable;
-use super::messages::{
-    FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions, Heartbeat,
-    PushCounts, PushFrame,
-};
-use crate::ClockAccuracy;
 
 pub(super) fn add_routes(router: &mut Router, shared: &Arc<Shared>) {
     router.add_route(shared, |shared, caller, frame| ready(shared.handle_frame(caller, frame)));
