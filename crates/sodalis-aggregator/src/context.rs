@@ -10,7 +10,7 @@ use sodalis_consensus::Replica;
 use sodalis_host::Host;
 use sodalis_ledger::Ledger;
 use sodalis_net::time::TimeEstimator;
-use sodalis_net::timeouts::compute_load_allowance;
+use sodalis_net::timeouts::{compute_batch_interval, compute_load_allowance};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::acceptance::AcceptanceCertificate;
 use sodalis_protocol::config::{ClockKind, Tenure};
@@ -60,6 +60,15 @@ impl NodeContext {
 
     pub fn compute_load_allowance(&self) -> Duration {
         compute_load_allowance(self.get_consortium().get_max_member_count(self.get_wall_epoch()))
+    }
+
+    pub fn compute_batch_interval(&self) -> Duration {
+        compute_batch_interval(self.get_consortium().get_max_member_count(self.get_wall_epoch()))
+    }
+
+    /// All nodes start their batches at the same instants, so that the leader gets them together.
+    pub async fn wait_for_batch_tick(&self) {
+        self.ticks.wait_for_tick(self.compute_batch_interval()).await;
     }
 
     pub fn get_keyring(&self) -> Keyring {

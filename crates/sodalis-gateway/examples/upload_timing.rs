@@ -29,9 +29,9 @@ use sodalis_generator::{
 use sodalis_host::{SystemHost, get_unix_millis, start_compute_threads};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
 use sodalis_protocol::member_api::{
-    GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShard,
+    GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShards,
 };
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::rpc::{Rpc, decode_value, encode_value};
 use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{Digest, Party};
 use tokio::sync::watch;
@@ -121,7 +121,7 @@ impl Transport for Recorder {
         Request { method, message: request, .. }: Request,
     ) -> Result<Message, CallError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        if method == UploadShard::METHOD {
+        if method == UploadShards::METHOD {
             // Stands in for the CPU time of encrypting and sending the shares.
             for blob in &request.attachments {
                 std::hint::black_box(Digest::hash_bytes("upload timing", blob));
@@ -143,8 +143,9 @@ impl Transport for Recorder {
                 is_fenced: false,
                 epoch_to_announce: None,
             })
-        } else if method == UploadShard::METHOD {
-            encode_value(&create_roster(1, &[]).nodes[0].name)
+        } else if method == UploadShards::METHOD {
+            let UploadShards { shards, .. } = decode_value(&request.body).unwrap();
+            encode_value(&vec![create_roster(1, &[]).nodes[0].name.clone(); shards.len()])
         } else if method == Submit::METHOD {
             encode_value(&SubmitResponse::Expired)
         } else {

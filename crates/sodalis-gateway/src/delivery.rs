@@ -13,6 +13,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use sodalis_protocol::submission::Receipt;
 use sodalis_protocol::{Epoch, LossCause, Signed};
+use sodalis_sketch::SplitShard;
 use sodalis_submitter::{
     Inclusion, Submission, SubmissionRecord, SubmissionState, UploadProgress, UploadSender,
 };
@@ -29,7 +30,7 @@ const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const FINAL_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The shares are stored only if their upload takes longer, from its header on. They would be nine
+/// All shares are stored only if their upload takes longer, from its header on. They would be nine
 /// tenths of a healthy epoch's disk writes; see `journal/outbox-writes.md`.
 const SHARE_WRITE_DELAY: Duration = Duration::from_millis(500);
 
@@ -40,6 +41,15 @@ pub(super) type ReceiptStream = BoxStream<'static, Signed<Receipt>>;
 pub(super) struct RunningUpload {
     pub receipts: ReceiptStream,
     pub progress: watch::Receiver<UploadProgress>,
+}
+
+fn list_shards_in_transit(
+    submission: &Submission,
+    progress: &watch::Receiver<UploadProgress>,
+) -> Vec<(usize, SplitShard)> {
+    let progress = progress.borrow();
+    let indices = (0..submission.components.len()).filter(|&index| !progress.has_arrived(index));
+    indices.map(|index| (index, submission.get_shard(index))).collect()
 }
 
 impl Gateway {
@@ -110,10 +120,18 @@ impl Gateway {
         // A later process could not tell a submission of a false time from that of its epoch.
         let is_resumable = *self.has_ledger_confirmed_time.lock();
         let header = is_resumable.then(|| submission.header.clone());
+        // A job that waits for a hung disk must not keep the shares.
+        let submission = Arc::new(submission);
+        let (weak_submission, arrivals) = (Arc::downgrade(&submission), progress.clone());
         // The record comes first, because its losses cannot be derived from the header.
         let write_files = move |outbox: &Outbox| {
             let record_result = outbox.write_record(change);
-            header.map_or(Ok(()), |it| outbox.write_header(&it)).and(record_result)
+            let Some(header) = header else { return record_result };
+            outbox.write_header(&header)?;
+            let shards = weak_submission.upgrade().map(|it| list_shards_in_transit(&it, &arrivals));
+            (shards.filter(|shards| !shards.is_empty()))
+                .map_or(Ok(()), |shards| outbox.write_shards_in_transit(epoch, &shards))
+                .and(record_result)
         };
         let share_storage = async move {
             let delivery = progress.wait_for(UploadProgress::is_delivered);
@@ -125,10 +143,8 @@ impl Gateway {
         self.deliver_submission(record, Some(receipts), record_storage, share_storage).await;
     }
 
-    async fn store_shares(&self, submission: Submission) {
-        // A job that waits for a hung disk must not keep the shares.
-        let (epoch, submission) = (submission.header.epoch, Arc::new(submission));
-        let weak_submission = Arc::downgrade(&submission);
+    async fn store_shares(&self, submission: Arc<Submission>) {
+        let (epoch, weak_submission) = (submission.header.epoch, Arc::downgrade(&submission));
         let write_shares = move |outbox: &Outbox| {
             weak_submission.upgrade().map_or(Ok(()), |it| outbox.write_shares(&it))
         };
@@ -142,10 +158,13 @@ impl Gateway {
     }
 
     fn resend_submission(&self, submission: StoredSubmission) -> ReceiptStream {
-        let (sender, receipts) = self.start_upload(submission.get_header().epoch);
+        let (mut sender, receipts) = self.start_upload(submission.get_header().epoch);
         match submission {
             StoredSubmission::Complete(submission) => sender.send_submission(&submission),
-            StoredSubmission::Header(header) => sender.send_header(header),
+            StoredSubmission::Partial(header, shards) => {
+                shards.into_iter().for_each(|(index, shard)| sender.send_shard(index, shard));
+                sender.send_header(header);
+            }
         }
         receipts
     }

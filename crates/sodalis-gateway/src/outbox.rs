@@ -1,7 +1,7 @@
 //! The gateway's files about its own submissions. Every function blocks on the disk.
 //!
-//! `outbox-v1/` holds the header and the record of each epoch that is not final, and the shares of a
-//! slow upload. At finalization the record moves to `submissions-v1/`, and the rest is deleted.
+//! `outbox-v1/` holds the header and the record of each epoch that is not final, the shards that were in
+//! transit when its header was sent, and all shares of a slow upload. At finalization the record moves to `submissions-v1/`, and the rest is deleted.
 //! A damaged record or alarm is set aside, and then counts as absent. A change that fails stays in
 //! memory until [`Outbox::retry_failed_changes`] succeeds.
 
@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use sodalis_host::{Disk, ignore_not_found, read_json_file, write_durably, write_json_file};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
-use sodalis_protocol::submission::SubmissionHeader;
+use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Epoch, Signed, Statement};
+use sodalis_sketch::{ShardDescriptor, SplitShard};
 use sodalis_submitter::{Submission, SubmissionRecord, Violation};
 use zeroize::Zeroizing;
 
@@ -54,13 +55,21 @@ impl RecordChange {
 /// What an earlier process has left of a submission.
 pub(super) enum StoredSubmission {
     Complete(Submission),
-    /// It suffices to certify shards that have arrived, and to collect the receipts.
-    Header(Signed<SubmissionHeader>),
+    /// The header, and by their index the shards that may not have arrived.
+    Partial(Signed<SubmissionHeader>, Vec<(usize, SplitShard)>),
+}
+
+/// Precedes the blobs in a file of shards in transit.
+#[derive(Serialize, Deserialize)]
+struct ShardHead {
+    index: usize,
+    descriptor: ShardDescriptor,
+    blob_lengths: Vec<usize>,
 }
 
 impl StoredSubmission {
     pub fn get_header(&self) -> &SubmissionHeader {
-        let (Self::Complete(Submission { header, .. }) | Self::Header(header)) = self;
+        let (Self::Complete(Submission { header, .. }) | Self::Partial(header, _)) = self;
         header
     }
 
@@ -153,6 +162,46 @@ impl Outbox {
         write_durably(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
     }
 
+    /// Does not sync, so the file normally never reaches the disk. It must only outlive the process,
+    /// because a machine takes longer to restart than a group waits for a member.
+    pub fn write_shards_in_transit(
+        &self,
+        epoch: Epoch,
+        shards: &[(usize, SplitShard)],
+    ) -> io::Result<()> {
+        let create_head = |(index, shard): &(usize, SplitShard)| ShardHead {
+            index: *index,
+            descriptor: shard.descriptor.clone(),
+            blob_lengths: shard.blobs.iter().map(Bytes::len).collect(),
+        };
+        let heads = encode_value(&Vec::from_iter(shards.iter().map(create_head)));
+        let heads_length = (heads.len() as u32).to_le_bytes();
+        let mut parts = vec![FORMAT_TAG, &heads_length, &heads];
+        parts.extend(shards.iter().flat_map(|(_, shard)| &shard.blobs).map(Bytes::as_ref));
+        self.disk.write_file(&get_transit_path(epoch), &parts)
+    }
+
+    /// Returns `None` if the file is absent or incomplete, or does not match `header`. The groups check the blobs.
+    fn read_shards_in_transit(
+        &self,
+        header: &SubmissionHeader,
+        consortium: &Consortium,
+    ) -> Option<Vec<(usize, SplitShard)>> {
+        let mut bytes = self.read_tagged_file(&get_transit_path(header.epoch)).ok()??;
+        let mut take_bytes = |length| (length <= bytes.len()).then(|| bytes.split_to(length));
+        let heads_length = u32::from_le_bytes(take_bytes(4)?[..].try_into().ok()?);
+        let heads: Vec<ShardHead> = decode_value(&take_bytes(heads_length as usize)?).ok()?;
+        let context = compute_share_context(consortium, header.epoch, &header.member);
+        let read_shard = |ShardHead { index, descriptor, blob_lengths }| {
+            let blobs: Vec<_> =
+                blob_lengths.into_iter().map(&mut take_bytes).collect::<Option<_>>()?;
+            let is_valid = header.shard_ids.get(index)?.0 == descriptor.compute_id(&context, index)
+                && blobs.len() == descriptor.commitments.len();
+            is_valid.then_some((index, SplitShard { descriptor, blobs }))
+        };
+        heads.into_iter().map(read_shard).collect()
+    }
+
     pub fn read_submission(
         &self,
         epoch: Epoch,
@@ -166,7 +215,8 @@ impl Outbox {
         let Some(bytes) = self.read_tagged_file(&get_header_path(epoch))? else { return Ok(None) };
         let header: Signed<SubmissionHeader> = decode_value(&bytes)?;
         header.validate_header(consortium)?;
-        Ok(Some(StoredSubmission::Header(header)))
+        let shards = self.read_shards_in_transit(&header, consortium).unwrap_or_default();
+        Ok(Some(StoredSubmission::Partial(header, shards)))
     }
 
     fn read_tagged_file(&self, path: &str) -> anyhow::Result<Option<Bytes>> {
@@ -177,8 +227,9 @@ impl Outbox {
     }
 
     pub fn remove_submission(&self, epoch: Epoch) -> io::Result<()> {
-        let result = ([get_shares_path(epoch), get_header_path(epoch)].iter())
-            .try_for_each(|path| ignore_not_found(self.disk.remove_file(path)).map(drop));
+        let result = ([get_shares_path(epoch), get_transit_path(epoch), get_header_path(epoch)]
+            .iter())
+        .try_for_each(|path| ignore_not_found(self.disk.remove_file(path)).map(drop));
         let mut failed_changes = self.failed_changes.lock();
         failed_changes.undeleted_shares.remove(&epoch);
         result.inspect_err(|error| {
@@ -264,7 +315,7 @@ impl Outbox {
             number
                 .parse()
                 .ok()
-                .filter(|_| matches!(extension, "json" | "header" | "shares"))
+                .filter(|_| matches!(extension, "json" | "header" | "shares" | "transit"))
                 .map(Epoch)
         };
         Ok(self.disk.list_directory(directory)?.iter().filter_map(parse_epoch).collect())
@@ -293,6 +344,10 @@ impl Outbox {
 
 fn get_header_path(epoch: Epoch) -> String {
     format!("{OUTBOX_DIRECTORY}/{epoch}.header")
+}
+
+fn get_transit_path(epoch: Epoch) -> String {
+    format!("{OUTBOX_DIRECTORY}/{epoch}.transit")
 }
 
 fn get_shares_path(epoch: Epoch) -> String {

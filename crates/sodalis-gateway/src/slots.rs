@@ -79,9 +79,10 @@ impl Gateway {
         let configuration = builder.consortium.get_configuration(epoch);
         let offset = Duration::from_millis(self.settings.get_offset_millis(&configuration.timing));
         let node_rate = self.settings.node_mbit_per_second.unwrap_or(DEFAULT_NODE_MBIT_PER_SECOND);
+        let node_count = self.uploader.count_primary_nodes(epoch);
         let schedule =
             UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second)
-                .stagger_slots(configuration, &self.member, node_rate)
+                .stagger_slots(configuration, &self.member, node_count, node_rate)
                 .defer_late_slot(*self.missed_late_slot_count.lock(), &configuration.timing);
         let upload = ScheduledUpload::new(schedule, builder.create_filler());
         let builder = Arc::new(builder);

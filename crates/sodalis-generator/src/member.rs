@@ -6,8 +6,9 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 use crate::{Format, TrafficParameters};
 
-/// The members that the address plan can hold.
-pub const MAX_MEMBER_COUNT: usize = 1024;
+pub const MAX_MEMBER_COUNT: usize = 5000;
+/// Further members reuse the addresses of the first ones. No result depends on a destination.
+const ADDRESS_PLAN_COUNT: usize = 1024;
 /// Shared by all members, and large enough that ordinary traffic at millions of records a second
 /// floods no /24.
 const CUSTOMER_NETWORK: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(172, 16, 0, 0), 12);
@@ -29,12 +30,11 @@ pub struct AddressPlan {
 }
 
 impl AddressPlan {
-    /// `member_index` is below [`MAX_MEMBER_COUNT`].
     pub fn new(member_index: usize) -> Self {
-        assert!(member_index < MAX_MEMBER_COUNT, "member_index {member_index} has no address plan");
+        let plan_index = member_index % ADDRESS_PLAN_COUNT;
         Self {
-            ipv4_network: 0x6440_0000 | (member_index as u32) << 12,
-            ipv6_network: 0x2001_0db8 << 96 | (member_index as u128) << 84,
+            ipv4_network: 0x6440_0000 | (plan_index as u32) << 12,
+            ipv6_network: 0x2001_0db8 << 96 | (plan_index as u128) << 84,
         }
     }
 

@@ -207,7 +207,8 @@ assert_increasing!(BODY_WAIT_DURATION.saturating_mul(3), RECENT_BODY_TIMEOUT, OL
 
 /// A node answers a gateway's poll for a receipt after this long, which shows that it is alive.
 pub const MIN_POLL_DURATION: Duration = from_millis(200);
-/// Lengthens that poll in a large consortium, so that a group gets at most 500 polls a second.
+/// Lengthens that poll in a large consortium, so that a group gets at most 500 polls a second. From
+/// 1,000 members on, [`CATCH_UP_TIMEOUT`] limits it.
 pub const POLL_DURATION_PER_MEMBER: Duration = from_millis(2);
 /// After the seal deadline, that poll grows to this length.
 pub const MAX_OVERDUE_POLL_DURATION: Duration = from_millis(800);
@@ -218,14 +219,15 @@ pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
 pub const SPARE_UPLOAD_DELAY: Duration = from_millis(500);
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
 pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
-/// Returns the interval at which a node starts the checks of the headers that it has received since
-/// the last one. They then share a write to each evaluator. It is zero in a small consortium.
-pub const fn compute_check_interval(member_count: usize) -> Duration {
-    from_millis(compute_load_allowance(member_count).as_millis() as u64 / 40)
+/// Returns the interval at which a node forwards shards, checks headers and proposes their records.
+/// An upload waits for four or five such batches. It is zero in the smallest consortia.
+pub const fn compute_batch_interval(member_count: usize) -> Duration {
+    let millis = member_count.saturating_sub(16) as u64 / 8;
+    from_millis(if millis < 50 { millis } else { 50 })
 }
 /// Returns the interval at which a session takes its new shards, which cost it several rounds.
 pub const fn compute_arrival_interval(member_count: usize) -> Duration {
-    compute_check_interval(member_count).saturating_mul(2)
+    from_millis(compute_load_allowance(member_count).as_millis() as u64 / 20)
 }
 /// Responses to circuit messages leave at multiples of this interval.
 pub const ACKNOWLEDGEMENT_INTERVAL: Duration = from_millis(100);
@@ -241,7 +243,7 @@ pub const FETCH_TIMEOUT: Duration = from_millis(5_000);
 pub const COPY_TIMEOUT: Duration = from_millis(6_000);
 /// For an evaluator's confirmation of a submission's shards, which may wait for their copies.
 pub const CHECK_TIMEOUT: Duration = from_millis(7_000);
-/// For one shard from a gateway, including its wait behind the earlier ones.
+/// For one call with shards from a gateway, including its wait behind the earlier ones.
 pub const UPLOAD_TIMEOUT: Duration = from_millis(8_000);
 /// Shares count as lost only after this long, because a restarting node or gateway may have them.
 pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
@@ -267,6 +269,12 @@ pub const STALLED_EVALUATION_DELAY_PER_MEMBER: Duration = from_millis(12);
 /// A third node gets a copy of a shard if the second has not confirmed its own after this long. With
 /// [`STALLED_SEAL_DELAY`], it must end before the default seal deadline of 3 s.
 pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_000);
+/// Returns that delay for a standby copy. The gateways' many connections leave it little of its
+/// recipient's link until their uploads end, and a third copy would then only add load.
+pub const fn compute_standby_hedge_delay(member_count: usize) -> Duration {
+    SHARE_COPY_HEDGE_DELAY.saturating_add(compute_load_allowance(member_count).saturating_mul(3))
+}
+assert_increasing!(compute_standby_hedge_delay(usize::MAX / 2), COPY_TIMEOUT);
 /// A standby copy that no certificate needs waits for the other copies, until none of them has
 /// completed for this long.
 pub const COPY_DEFERRAL_TIMEOUT: Duration = from_millis(100);

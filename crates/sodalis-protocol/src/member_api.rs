@@ -1,6 +1,7 @@
 //! The procedures that members call on aggregator nodes, apart from those that read the ledger.
 
 use std::collections::BTreeSet;
+use std::slice::Chunks;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -66,25 +67,52 @@ impl Rpc for Announce {
     type Response = ();
 }
 
-/// Uploads one shard to its evaluator in a group. The attachments are that group's components.
+/// Uploads distinct shards to their evaluator in a group. The attachments are that group's components
+/// of each shard, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UploadShard {
+pub struct UploadShards {
     pub epoch: Epoch,
     pub configuration_hash: Digest,
-    pub shard: usize,
-    pub descriptor: ShardDescriptor,
+    pub shards: Vec<UploadedShard>,
     /// Of the roster that selected the node. A node with a newer one forwards a misplaced shard.
     pub roster_generation: u64,
 }
 
-impl Rpc for UploadShard {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadedShard {
+    pub index: usize,
+    pub descriptor: ShardDescriptor,
+}
+
+impl UploadShards {
+    /// Returns the upload of one shard of the submission with `header`, by a caller without a roster.
+    pub fn for_shard(header: &SubmissionHeader, index: usize, descriptor: ShardDescriptor) -> Self {
+        let SubmissionHeader { epoch, configuration_hash, .. } = *header;
+        let shards = vec![UploadedShard { index, descriptor }];
+        Self { epoch, configuration_hash, shards, roster_generation: 0 }
+    }
+}
+
+/// Returns the attachments of each of `shard_count` shards, which all have equally many.
+pub fn split_attachments<T>(
+    attachments: &[T],
+    shard_count: usize,
+) -> Result<Chunks<'_, T>, String> {
+    let count = attachments.len();
+    if count == 0 || !count.is_multiple_of(shard_count) {
+        return Err(format!("{count} attachments are not the components of {shard_count} shards"));
+    }
+    Ok(attachments.chunks(count / shard_count))
+}
+
+impl Rpc for UploadShards {
     const METHOD: &'static str = "shares.upload.v2";
     const ACCESS: Access = Access::Members;
     const LANE: Lane = Lane::Bulk;
-    const MAX_FOREIGN_RESPONSE_BYTES: usize = 128;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 64 << 10;
     const MAX_FOREIGN_ATTACHMENT_BYTES: usize = 0;
-    /// The node that has the shard in its memory.
-    type Response = Name;
+    /// For each shard, the node that has it in its memory.
+    type Response = Vec<Name>;
 }
 
 /// Completes a submission, at any node of a group, and waits for the group's answer.

@@ -16,6 +16,10 @@ const LATE_SLOT_DIVISOR: u32 = 3;
 const MAX_SPAN_DIVISOR: u32 = 4;
 /// Staggering takes at most this part of the time from the late upload's end to the seal deadline.
 const MAX_STAGGER_PERCENT: u32 = 70;
+/// Uploads that the nodes' links carry in this time are not staggered.
+const UNSTAGGERED_TRANSFER_TIME: Duration = Duration::from_millis(300);
+/// Stands in for a roster that is unknown.
+const MIN_NODE_COUNT: usize = 3;
 /// The link rate that the sizing guide asks of a large consortium's nodes.
 pub const DEFAULT_NODE_MBIT_PER_SECOND: NonZeroU32 = NonZeroU32::new(2_000).unwrap();
 
@@ -56,36 +60,40 @@ impl UploadSchedule {
         Self { slots, late_slot }
     }
 
-    /// Delays the upload by `member`'s position in the configuration, so that the largest shard
-    /// reaches its evaluator at about `node_mbit_per_second`. The delay is zero in a small consortium.
+    /// Delays the upload by `member`'s position in the configuration, so that each of a group's
+    /// `node_count` nodes receives at about `node_mbit_per_second`. The delay is zero in a small consortium.
     ///
-    /// Hundreds of simultaneous transfers would overflow the buffer of that node's link, and some
+    /// Hundreds of simultaneous transfers would overflow the buffer of a node's link, and some
     /// would wait for several retransmission timeouts; see `journal/large-uploads.md`.
-    /// The shards that are due by the delayed start leave together, in few writes to each node.
+    /// The shards that are due by the delayed start leave together, in one call to each node.
     pub fn stagger_slots(
         mut self,
         configuration: &Configuration,
         member: &Name,
+        node_count: usize,
         node_mbit_per_second: NonZeroU32,
     ) -> Self {
         let Configuration { members, timing, first_epoch, .. } = configuration;
         let layout = configuration.create_layout(*first_epoch);
         let shard_sizes = (0..layout.get_shard_count()).map(|it| count_shard_bytes(&layout, it));
+        // A node gets its own shards and as many standby copies.
+        let mean_size = count_upload_bytes(&layout) / node_count.max(MIN_NODE_COUNT) as u64;
+        let node_size = shard_sizes.fold(mean_size, u64::max) + mean_size;
         // Two of the three primaries get the explicit component.
-        let byte_count = shard_sizes.max().unwrap_or(0) * members.len() as u64 * 2 / 3;
+        let byte_count = node_size * members.len() as u64 * 2 / 3;
         // A transfer in the late slot takes at most as long as the other slots together.
         let last_slot = self.slots[self.slots.len() - 1];
         let end = self.late_slot.map_or(last_slot, |slot| slot + last_slot - self.slots[0]);
         let slack = Duration::from_millis(timing.seal_deadline_ms).saturating_sub(end);
         let window = compute_transfer_time(byte_count, node_mbit_per_second);
-        let window = window.saturating_sub(SLOT_SPAN).min(slack * MAX_STAGGER_PERCENT / 100);
+        let window =
+            window.saturating_sub(UNSTAGGERED_TRANSFER_TIME).min(slack * MAX_STAGGER_PERCENT / 100);
         let member_index = members.range(..member.clone()).count();
         let delay_millis = window.as_millis() as usize * member_index / members.len().max(1);
         let delay = Duration::from_millis(delay_millis as u64);
         let start = self.slots[0] + delay;
-        let (header_slot, other_slots) = self.slots.split_last_mut().expect("a layout has shards");
-        other_slots.iter_mut().for_each(|slot| *slot = start.max(*slot));
-        self.late_slot.iter_mut().chain([header_slot]).for_each(|slot| *slot += delay);
+        self.slots.iter_mut().for_each(|slot| *slot = start.max(*slot));
+        self.late_slot.iter_mut().for_each(|slot| *slot += delay);
         self
     }
 
@@ -135,11 +143,12 @@ mod tests {
 
     #[test]
     fn members_of_a_large_consortium_take_turns_before_the_deadline() {
-        for (member_count, node_rate, expected_millis) in [
-            (40, 2_000, 0..=0),
-            (400, 2_000, 450..=490),
-            (400, 25_000, 0..=0),
-            (400, 100, 1_150..=1_250),
+        for (member_count, node_count, node_rate, expected_millis) in [
+            (40, 3, 2_000, 0..=0),
+            (400, 8, 2_000, 700..=850),
+            (400, 3, 2_000, 1_150..=1_250),
+            (400, 3, 25_000, 0..=0),
+            (400, 8, 100, 1_150..=1_250),
         ] {
             let keys =
                 TestConsortium::with_changes(member_count, |c| c.layout = Default::default());
@@ -147,12 +156,11 @@ mod tests {
             let schedule = UploadSchedule::new(configuration, Duration::from_millis(150), rate);
             let compute_delay = |member| {
                 let node_rate = NonZeroU32::new(node_rate).unwrap();
-                let staggered = schedule.clone().stagger_slots(configuration, member, node_rate);
+                let staggered =
+                    schedule.clone().stagger_slots(configuration, member, node_count, node_rate);
                 let delay = staggered.slots[0] - schedule.slots[0];
-                assert_eq!(
-                    staggered.slots.last(),
-                    Some(&(*schedule.slots.last().unwrap() + delay))
-                );
+                let last_slot = *schedule.slots.last().unwrap();
+                assert_eq!(staggered.slots.last(), Some(&last_slot.max(staggered.slots[0])));
                 assert!(staggered.slots.iter().zip(&schedule.slots).all(|(new, old)| new >= old));
                 assert_eq!(staggered.late_slot, Some(schedule.late_slot.unwrap() + delay));
                 assert!(staggered.late_slot < Some(Duration::from_millis(2_400)), "{staggered:?}");
@@ -174,7 +182,7 @@ mod tests {
         let (configuration, rate) = (keys.consortium.get_latest(), NonZeroU32::new(30).unwrap());
         let last_member = configuration.members.keys().next_back().unwrap();
         let schedule = UploadSchedule::new(configuration, Duration::from_millis(150), Some(rate))
-            .stagger_slots(configuration, last_member, rate);
+            .stagger_slots(configuration, last_member, 3, rate);
         let byte_count =
             count_upload_bytes(&configuration.create_layout(configuration.first_epoch));
         let end = schedule.late_slot.unwrap() + compute_transfer_time(byte_count, rate);

@@ -35,9 +35,9 @@ struct Arguments {
     first_epoch: u64,
     #[arg(long, default_value_t = 3)]
     epochs: u64,
-    /// The number of groups that get uploads. With fewer than two, no circuit runs.
-    #[arg(long, default_value_t = 3)]
-    groups: usize,
+    /// The number of groups that are called. With fewer than two, no circuit runs [default: all].
+    #[arg(long)]
+    groups: Option<usize>,
     /// The number of processes that share the members, and so their file descriptors.
     #[arg(long, default_value_t = 1)]
     processes: usize,
@@ -72,7 +72,8 @@ async fn run_upload(
         }
     }
     let schedule = UploadSchedule::new(configuration, FIRST_SLOT, MBIT_PER_SECOND);
-    let slots = schedule.stagger_slots(configuration, &submission.header.member, node_rate).slots;
+    let (member, node_count) = (&submission.header.member, uploader.count_primary_nodes(epoch));
+    let slots = schedule.stagger_slots(configuration, member, node_count, node_rate).slots;
     let close_millis = consortium.get_close_millis(epoch);
     let (mut sender, receipts) = uploader.start_upload_to_groups(epoch, groups);
     let send_parts = async {
@@ -103,6 +104,8 @@ async fn main() -> anyhow::Result<()> {
     let consortium: Arc<Consortium> =
         Arc::new(parse_file(&directory.join("consortium.toml"), str::parse)?);
     let (_sender, consortiums) = tokio::sync::watch::channel(consortium.clone());
+    let all_groups = consortium.get_groups().into_iter();
+    let groups = GroupSet::from_iter(all_groups.take(groups.unwrap_or(usize::MAX)));
     let names = consortium.get_latest().members.keys().skip(process_index).step_by(processes);
     let mut gateways = Vec::new();
     for name in names {
@@ -121,8 +124,7 @@ async fn main() -> anyhow::Result<()> {
         let uploads = gateways.iter().zip(submissions).map(|((.., uploader), submission)| {
             let uploader = uploader.clone();
             tokio::spawn(async move {
-                run_upload(&uploader, submission, &GroupSet::THREE[..groups], node_mbit_per_second)
-                    .await
+                run_upload(&uploader, submission, &groups, node_mbit_per_second).await
             })
         });
         let receipt_count: usize = join_all(uploads).await.into_iter().flatten().sum();

@@ -106,8 +106,14 @@ async fn propose_records(
     let mut stalls = StallDetector::default();
     let mut delay_detectors = Default::default();
     let mut next_renewal_time = Duration::ZERO;
+    let (mut certificate_count, mut certificate_time) =
+        (count_certificates(&states.borrow()), None);
     loop {
         let state = states.borrow_and_update().clone();
+        let previous_count = std::mem::replace(&mut certificate_count, count_certificates(&state));
+        if certificate_count > previous_count {
+            certificate_time = Some(Instant::now());
+        }
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
         let times = context
@@ -122,6 +128,8 @@ async fn propose_records(
             store: &StatementStore::default(),
             unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
             leadership_millis: elected_at.elapsed().as_millis() as u64,
+            millis_since_certificate: certificate_time
+                .map_or(u64::MAX, |time| time.elapsed().as_millis() as u64),
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
             silent_groups,
@@ -210,6 +218,12 @@ async fn propose_records(
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }
+}
+
+/// Counts the members with a certificate in the epochs that the group has not sealed.
+fn count_certificates(state: &GroupState) -> usize {
+    let unsealed = state.get_open_epochs().values().filter(|open| !open.is_sealed);
+    unsealed.map(|open| open.participation.uploaded.len()).sum()
 }
 
 fn log_view_changes(records: &[Record]) {

@@ -3,31 +3,27 @@
 //! The `Accept` needs each shard in the memory of its evaluator and its standby. The disks are written
 //! only once the epoch has stalled; see `journal/second-copy.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sodalis_net::timeouts::{
-    CHECK_TIMEOUT, MAX_RETRY_DELAY, MIN_RETRY_DELAY, compute_check_interval,
-};
+use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
+use sodalis_protocol::Digest;
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, Placement, Record, Roster};
+use sodalis_protocol::epoch::{GroupState, Record, Roster};
 use sodalis_protocol::submission::{SubmissionHeader, Verdict};
-use sodalis_protocol::{Configuration, Digest};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{CheckShards, Milestones};
-use crate::context::{NodeContext, create_peer};
+use super::checks::ShardCheck;
+use super::{BatchQueue, CheckSender, Milestones, RecordProposer};
+use crate::context::NodeContext;
 use crate::stages::StageTimer;
 use crate::store::{EpochShares, wait_until_stalled};
-
-/// The longer interval ends within the last quarter's turns, at the default rate of a node's link.
-const EARLY_CHECK_INTERVAL_FACTOR: u32 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 pub enum Phase {
@@ -56,6 +52,8 @@ pub struct Acceptance {
 pub struct AcceptanceTask {
     pub context: Arc<NodeContext>,
     pub milestones: Milestones,
+    pub checks: Arc<BatchQueue<CheckSender>>,
+    pub records: Arc<BatchQueue<RecordProposer>>,
     pub shares: Arc<EpochShares>,
     pub header: Arc<SubmissionHeader>,
     pub submission_id: Digest,
@@ -88,7 +86,6 @@ impl AcceptanceTask {
     async fn accept_submission(&self, mut timer: StageTimer) {
         let context = &self.context;
         let SubmissionHeader { epoch, ref member, .. } = *self.header;
-        context.ticks.wait_for_tick(self.choose_check_interval()).await;
         let generation = self.check_evaluators(false).await;
         timer.finish_stage("check");
         let submission_id = self.submission_id;
@@ -96,7 +93,7 @@ impl AcceptanceTask {
         let record = Record::Accept { epoch, member: member.clone(), submission_id };
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         while context.replica.get_state().is_accepting(epoch)
-            && context.commit_record(record.clone()).await.is_err()
+            && self.records.submit_item((), record.clone()).await.is_err()
         {
             backoff.wait_before_retry().await;
         }
@@ -139,20 +136,6 @@ impl AcceptanceTask {
         }
     }
 
-    /// Members upload in the order of their names, so the seal waits for the checks of the last
-    /// quarter only. A header that is late does not wait at all.
-    fn choose_check_interval(&self) -> Duration {
-        let (consortium, epoch) = (self.context.get_consortium(), self.header.epoch);
-        let Configuration { members, timing, .. } = consortium.get_configuration(epoch);
-        let limit = Duration::from_millis(timing.seal_deadline_ms) / 2;
-        if !self.context.compute_time_since_close(epoch).is_ok_and(|elapsed| elapsed < limit) {
-            return Duration::ZERO;
-        }
-        let is_early = members.range(&self.header.member..).nth(members.len() / 4).is_some();
-        compute_check_interval(members.len())
-            * if is_early { EARLY_CHECK_INTERVAL_FACTOR } else { 1 }
-    }
-
     /// A node that takes over a shard needs the header, to match the shares that are sent again.
     async fn supply_new_evaluators(&self, mut generation: u64) -> Infallible {
         loop {
@@ -179,39 +162,37 @@ impl AcceptanceTask {
         }
     }
 
-    /// Returns `None` if a shard has no evaluator.
-    async fn check_roster(&self, roster: &Roster, must_be_durable: bool) -> Option<()> {
-        let EpochShares { epoch, ref layout, .. } = *self.shares;
-        let placement = Placement::new(self.context.group, roster, layout, epoch);
-        let mut shards_by_address = BTreeMap::<_, Vec<_>>::new();
-        for shard in 0..layout.get_shard_count() {
-            let address = placement.find_evaluator(shard)?.address.clone();
-            shards_by_address.entry(address).or_default().push(shard);
-        }
-        let checks = shards_by_address.into_iter().map(|(address, shards)| {
-            let (header, submission_id) = (self.header.clone(), self.submission_id);
-            self.check_node(address, CheckShards { header, submission_id, shards, must_be_durable })
+    /// Returns `None` if no node is live.
+    async fn check_roster(&self, roster: &Arc<Roster>, must_be_durable: bool) -> Option<()> {
+        let rankings = self.shares.get_rankings(self.context.group, roster);
+        let checks = rankings.shards_by_address.iter().map(|(address, shards)| {
+            let check = ShardCheck {
+                header: self.header.clone(),
+                submission_id: self.submission_id,
+                shards: shards.clone(),
+                must_be_durable,
+                waited_millis: 0,
+            };
+            self.check_node(address, check)
         });
-        join_all(checks).await;
-        Some(())
+        join_all(checks).await.pop()
     }
 
-    async fn check_node(&self, address: String, request: CheckShards) {
-        let (client, peer) = (&self.context.client, create_peer(self.context.group, address));
-        let mut backoff = client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    async fn check_node(&self, address: &str, check: ShardCheck) {
+        let mut backoff = self.context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
-            match client.call_rpc(&peer, &request, CHECK_TIMEOUT).await {
+            match self.checks.run_check(address, &check).await {
                 Ok(missing_shards) => {
                     // An outdated report would make the gateway send a shard that has arrived.
                     let mut reported = self.progress.missing_shards.lock();
-                    reported.retain(|shard| !request.shards.contains(shard));
+                    reported.retain(|shard| !check.shards.contains(shard));
                     if missing_shards.is_empty() {
                         return;
                     }
                     reported.extend(missing_shards);
                 }
                 Err(error) => {
-                    tracing::debug!(peer.address, %error, "cannot check a submission's shards");
+                    tracing::debug!(address, %error, "cannot check a submission's shards");
                     backoff.wait_before_retry().await;
                 }
             }

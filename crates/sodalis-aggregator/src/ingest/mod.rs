@@ -1,13 +1,16 @@
 //! Receives members' uploads, and accepts the complete ones.
 //!
 //! A gateway sends each shard to its evaluator ([`shards`]), and the header to any node. That node
-//! asks the evaluators and commits the `Accept` ([`acceptance`]), and answers the gateway's polls
-//! ([`receipts`]).
+//! asks the evaluators ([`checks`]), commits the `Accept` ([`acceptance`]), and answers the gateway's
+//! polls ([`receipts`]). The calls and records between nodes go in [`batches`].
 
 mod acceptance;
+mod batches;
+mod checks;
 mod copy_priority;
 mod milestones;
 mod receipts;
+mod records;
 mod shards;
 mod standby;
 
@@ -23,9 +26,14 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use acceptance::Acceptance;
+use batches::BatchQueue;
+use checks::CheckSender;
+pub use checks::CheckShards;
 use copy_priority::CopyPriority;
 use milestones::Milestones;
-pub use shards::{CheckShards, ForwardShard};
+use records::RecordProposer;
+pub use shards::ForwardShards;
+use shards::ShardForwarder;
 
 use crate::context::NodeContext;
 use crate::stages::StageMetrics;
@@ -37,6 +45,9 @@ struct Ingest {
     stages: StageMetrics,
     milestones: Milestones,
     copy_priority: CopyPriority,
+    forwards: Arc<BatchQueue<ShardForwarder>>,
+    checks: Arc<BatchQueue<CheckSender>>,
+    records: Arc<BatchQueue<RecordProposer>>,
     /// The submissions whose header this node has received.
     acceptances: Mutex<BTreeMap<Epoch, BTreeMap<Name, Vec<Acceptance>>>>,
     start_time: Instant,
@@ -56,16 +67,19 @@ pub fn start_ingest(
         stages: stages.clone(),
         milestones: Milestones::start_task(context, tasks),
         copy_priority: CopyPriority::default(),
+        forwards: BatchQueue::new(ShardForwarder(context.clone())),
+        checks: BatchQueue::new(CheckSender(context.clone())),
+        records: BatchQueue::new(RecordProposer(context.clone())),
         acceptances: Mutex::default(),
         start_time: Instant::now(),
     });
     router.add_route_with_attachments(&ingest, |ingest, caller, request, blobs| {
-        ingest.serve_upload(caller, request, blobs).map_ok(|holder| (holder, Vec::new()))
+        ingest.serve_upload(caller, request, blobs).map_ok(|holders| (holders, Vec::new()))
     });
     router.add_route_with_attachments(&ingest, |ingest, _, request, blobs| {
-        ingest.serve_forward(request, blobs).map_ok(|()| ((), Vec::new()))
+        ingest.serve_forward(request, blobs).map_ok(|results| (results, Vec::new()))
     });
-    router.add_route(&ingest, |ingest, _, request| ingest.serve_check(request));
+    router.add_route(&ingest, |ingest, _, request| ingest.serve_checks(request));
     router.add_route(&ingest, Ingest::serve_submit);
 }
 

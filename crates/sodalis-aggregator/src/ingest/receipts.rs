@@ -120,7 +120,6 @@ impl Ingest {
             && !state.has_timely_upload(header.epoch, &header.member)
     }
 
-    /// Only this node verifies `certificate`. The rest of the group trusts the log.
     async fn commit_certificate(
         &self,
         header: &SubmissionHeader,
@@ -135,8 +134,7 @@ impl Ingest {
             )));
         }
         let is_timely = self.context.is_before_seal_deadline(epoch);
-        self.context.verify_certificate(certificate.clone()).await?;
-        self.context.commit_record(Record::Certify { certificate, is_timely }).await.map(drop)
+        self.records.submit_item((), Record::Certify { certificate, is_timely }).await
     }
 
     /// Returns the progress of submission `id`, and starts its task unless that is running.
@@ -170,6 +168,8 @@ impl Ingest {
         let task = AcceptanceTask {
             context: context.clone(),
             milestones: self.milestones.clone(),
+            checks: self.checks.clone(),
+            records: self.records.clone(),
             shares: self.store.get_epoch_shares(epoch),
             header: Arc::new(header.statement.clone()),
             submission_id: id,

@@ -1,136 +1,147 @@
-//! An evaluator's side of an upload: it receives shards, and confirms them against a header.
+//! Receives shards from gateways, and passes them between the nodes of a group.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, try_join_all};
 use serde::{Deserialize, Serialize};
-use sodalis_net::timeouts::{CATCH_UP_TIMEOUT, COPY_TIMEOUT, MIN_POLL_DURATION};
+use sodalis_net::timeouts::COPY_TIMEOUT;
 use sodalis_net::{CallError, Caller};
-use sodalis_protocol::epoch::Placement;
-use sodalis_protocol::member_api::UploadShard;
+use sodalis_protocol::member_api::{UploadShards, UploadedShard, split_attachments};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::submission::SubmissionHeader;
-use sodalis_protocol::{Digest, Epoch, Name, Party};
-use tokio::time::{Instant, timeout};
+use sodalis_protocol::{Epoch, Name, Party};
+use zeroize::Zeroizing;
 
 use super::Ingest;
-use crate::context::create_peer;
-use crate::store::{Origin, ShardMetadata};
+use super::batches::{BatchHandler, BatchResults};
+use crate::context::{NodeContext, create_peer};
+use crate::store::{CheckedShard, Origin, ShardMetadata};
 
-/// Passes a shard that a gateway sent under an outdated roster to its evaluator, or any shard to
-/// its standby.
+/// The least weight of a shard in a [`ForwardShards`], which bounds the number of its attachments.
+const MIN_FORWARDED_SHARD_BYTES: usize = 4 << 10;
+
+/// Passes shards to their standby, or to their evaluator if a gateway sent them under an outdated
+/// roster. The attachments are their components, in order.
 #[derive(Serialize, Deserialize)]
-pub struct ForwardShard(pub(super) ShardMetadata);
+pub struct ForwardShards {
+    shards: Vec<ShardMetadata>,
+}
 
-impl Rpc for ForwardShard {
+impl Rpc for ForwardShards {
     const METHOD: &'static str = "shares.forward.v2";
     const ACCESS: Access = Access::OwnParty;
     const LANE: Lane = Lane::Bulk;
-    type Response = ();
+    type Response = BatchResults<()>;
 }
 
-/// Hands an evaluator a verified header, and returns those of `shards` that it still lacks after
-/// at most [`CATCH_UP_TIMEOUT`].
-#[derive(Serialize, Deserialize)]
-pub struct CheckShards {
-    pub header: Arc<SubmissionHeader>,
-    pub submission_id: Digest,
-    pub shards: Vec<usize>,
-    /// Whether an empty response confirms the durable copies, not just those in memory.
-    pub must_be_durable: bool,
-}
+pub struct ShardForwarder(pub Arc<NodeContext>);
 
-impl Rpc for CheckShards {
-    const METHOD: &'static str = "shares.check.v2";
-    const ACCESS: Access = Access::OwnParty;
-    type Response = Vec<usize>;
+impl BatchHandler for ShardForwarder {
+    /// The node's address, and the epoch, because the recipient frees a message only as a whole.
+    type Key = (String, Epoch);
+    type Item = Arc<CheckedShard>;
+    type Output = ();
+
+    /// In bytes. No shard of a message is confirmed before the last one has arrived.
+    const MAX_WEIGHT: usize = 2 << 20;
+
+    fn get_weight(shard: &Arc<CheckedShard>) -> usize {
+        shard.shares.blobs.iter().map(Bytes::len).sum::<usize>().max(MIN_FORWARDED_SHARD_BYTES)
+    }
+
+    fn wait_for_tick(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.0.wait_for_batch_tick())
+    }
+
+    async fn handle_batch(
+        &self,
+        (address, _): &Self::Key,
+        shards: Vec<Arc<CheckedShard>>,
+    ) -> Result<BatchResults<()>, CallError> {
+        let blobs = shards.iter().flat_map(|shard| shard.shares.blobs.iter().cloned()).collect();
+        let request =
+            ForwardShards { shards: shards.iter().map(|it| it.metadata.clone()).collect() };
+        let peer = create_peer(self.0.group, address);
+        Ok(self.0.client.call_with_attachments(&peer, &request, blobs, COPY_TIMEOUT).await?.0)
+    }
 }
 
 impl Ingest {
-    /// Returns the node that now has the shard.
+    /// Returns the node that now has each shard.
     pub(super) async fn serve_upload(
         self: Arc<Self>,
         caller: Caller,
-        request: UploadShard,
+        request: UploadShards,
         blobs: Vec<Bytes>,
-    ) -> Result<Name, CallError> {
-        let UploadShard { epoch, configuration_hash, shard, descriptor, .. } = request;
+    ) -> Result<Vec<Name>, CallError> {
         let Party::Member(member) = caller.party else {
             return Err(CallError::Unauthorized(format!("{} is not a member", caller.party)));
         };
         let (context, state) = (&self.context, self.context.get_current_state()?);
-        self.check_epoch_window(&state, epoch)?;
-        let metadata = ShardMetadata { epoch, configuration_hash, member, shard, descriptor };
+        self.check_epoch_window(&state, request.epoch)?;
+        let (roster, shares) =
+            (state.get_roster(context.group), self.store.get_epoch_shares(request.epoch));
+        let is_outdated = request.roster_generation < roster.generation;
         // A misplaced shard is kept too, so that the member's limit applies to forwarded ones.
-        let checked = self.store.insert_shard(metadata, blobs, Origin::Upload)?;
+        let shards = self.insert_upload(&member, request, blobs)?;
 
-        let roster = state.get_roster(context.group);
-        if request.roster_generation < roster.generation {
-            let shares = self.store.get_epoch_shares(epoch);
-            let placement = Placement::new(context.group, roster, &shares.layout, epoch);
-            if let Some(node) = placement.find_evaluator(shard)
-                && node.name != context.name
-            {
-                let peer = create_peer(context.group, &node.address);
-                let (request, blobs) =
-                    (ForwardShard(checked.metadata.clone()), checked.shares.blobs.clone());
-                context.client.call_with_attachments(&peer, &request, blobs, COPY_TIMEOUT).await?;
-                return Ok(node.name.clone());
-            }
+        let rankings = shares.get_rankings(context.group, roster);
+        let find_other_evaluator = |shard: &CheckedShard| {
+            let evaluator = rankings.find_evaluator(shard.metadata.shard);
+            evaluator.filter(|node| is_outdated && node.name != context.name)
+        };
+        let own_shards = shards.iter().filter(|shard| find_other_evaluator(shard).is_none());
+        self.start_standby_copies(own_shards.cloned().collect());
+        let place_shard = async |shard: Arc<CheckedShard>| {
+            let Some(node) = find_other_evaluator(&shard) else {
+                return Ok(context.name.clone());
+            };
+            self.forwards.submit_item((node.address.clone(), shares.epoch), shard).await?;
+            Ok(node.name.clone())
+        };
+        try_join_all(shards.into_iter().map(place_shard)).await
+    }
+
+    /// Keeps the shards of `request`, unless any of them is invalid.
+    fn insert_upload(
+        &self,
+        member: &Name,
+        UploadShards { epoch, configuration_hash, shards, .. }: UploadShards,
+        mut blobs: Vec<Bytes>,
+    ) -> Result<Vec<Arc<CheckedShard>>, CallError> {
+        let (shares, mut indices) = (self.store.get_epoch_shares(epoch), BTreeSet::new());
+        if let Some(repeated) = shards.iter().find(|shard| !indices.insert(shard.index)) {
+            return Err(CallError::Invalid(format!("shard {} is repeated", repeated.index)));
         }
-        self.start_standby_copy(checked);
-        Ok(context.name.clone())
+        // A kept shard keeps its whole message in memory, including the shards that are discarded.
+        if shards.len() > 1 && shares.has_any_shard(member, &indices) {
+            blobs = blobs.iter().map(|it| Bytes::from_owner(Zeroizing::new(it.to_vec()))).collect();
+        }
+        let blob_lists =
+            split_attachments(&blobs, shards.len()).map_err(CallError::from_invalid_request)?;
+        let check_shard = |(UploadedShard { index: shard, descriptor }, blobs): (_, &[Bytes])| {
+            let member = member.clone();
+            let metadata = ShardMetadata { epoch, configuration_hash, member, shard, descriptor };
+            self.store.check_shard(&shares, metadata, blobs.to_vec(), Origin::Upload)
+        };
+        let checked: Vec<_> =
+            shards.into_iter().zip(blob_lists).map(check_shard).collect::<Result<_, _>>()?;
+        let insert_shard = |shard| shares.insert_shard(shard, Origin::Upload);
+        let inserted: Result<_, _> = checked.into_iter().map(insert_shard).collect();
+        inserted.map_err(CallError::from_invalid_request)
     }
 
     pub(super) async fn serve_forward(
         self: Arc<Self>,
-        ForwardShard(metadata): ForwardShard,
+        ForwardShards { shards }: ForwardShards,
         blobs: Vec<Bytes>,
-    ) -> Result<(), CallError> {
-        self.store.insert_shard(metadata, blobs, Origin::Upload).map(drop)
-    }
-
-    pub(super) async fn serve_check(
-        self: Arc<Self>,
-        CheckShards { header, submission_id, mut shards, must_be_durable }: CheckShards,
-    ) -> Result<Vec<usize>, CallError> {
-        let (shares, member) = (self.store.get_epoch_shares(header.epoch), &header.member);
-        let header_time = shares.insert_header(submission_id, &header);
-        let arrivals = join_all(
-            shards.iter().map(|&shard| shares.wait_for_shard(member, submission_id, shard)),
-        );
-        let wait_duration = self.compute_shard_wait(header.epoch, header_time);
-        let Ok(arrived) = timeout(wait_duration, arrivals).await else {
-            shards.retain(|&shard| shares.find_shard(member, submission_id, shard).is_none());
-            return match shards.is_empty() {
-                true => Err(CallError::from_unavailability("the shards arrived at the timeout")),
-                false => Ok(shards),
-            };
+    ) -> Result<BatchResults<()>, CallError> {
+        let blob_lists =
+            split_attachments(&blobs, shards.len()).map_err(CallError::from_invalid_request)?;
+        let insert_shard = |(metadata, blobs): (_, &[Bytes])| {
+            self.store.insert_shard(metadata, blobs.to_vec(), Origin::Forward).map(drop)
         };
-        if must_be_durable {
-            let copies = arrived.into_iter().map(|shard| self.store.clone().replicate_shard(shard));
-            try_join_all(copies).await?;
-        } else {
-            self.supply_standbys(&shares, submission_id, &arrived).await?;
-        }
-        Ok(Vec::new())
-    }
-
-    /// Returns how long a check waits before it reports missing shards.
-    ///
-    /// A gateway's header moves between nodes sooner than [`CATCH_UP_TIMEOUT`]. All checks therefore
-    /// end at multiples of one interval after `header_time`, including that of its current node.
-    fn compute_shard_wait(&self, epoch: Epoch, header_time: Instant) -> Duration {
-        // The previous process may have acknowledged the shards, which then come only on demand.
-        let has_started_after_close = (self.context.compute_time_since_close(epoch))
-            .is_ok_and(|time_since_close| self.start_time.elapsed() < time_since_close);
-        let interval = match has_started_after_close {
-            true => MIN_POLL_DURATION + self.context.compute_load_allowance(),
-            false => CATCH_UP_TIMEOUT,
-        };
-        let phase_nanos = header_time.elapsed().as_nanos() % interval.as_nanos();
-        interval - Duration::from_nanos(phase_nanos as u64)
+        Ok(shards.into_iter().zip(blob_lists).map(insert_shard).collect())
     }
 }

@@ -6,19 +6,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use sodalis_net::CallError;
-use sodalis_net::timeouts::{CATCH_UP_TIMEOUT, COPY_TIMEOUT, SHARE_COPY_HEDGE_DELAY};
+use sodalis_net::timeouts::compute_standby_hedge_delay;
 use sodalis_protocol::Digest;
-use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
+use sodalis_protocol::epoch::{GroupState, RosterNode};
 use tokio::task::JoinHandle;
 
+use super::Ingest;
+use super::checks::ShardCheck;
 use super::copy_priority::is_copy_deferrable;
-use super::{CheckShards, ForwardShard, Ingest};
-use crate::context::create_peer;
 use crate::replication::write_copies;
 use crate::store::{CheckedShard, EpochShares, SubmittedShard};
+
+/// The node that has a shard's copy, unless none is needed.
+type CopyResult = Result<Option<RosterNode>, CallError>;
 
 impl Ingest {
     /// Returns once a second node has each of `shards`, and the header that identifies them.
@@ -28,58 +31,56 @@ impl Ingest {
         submission_id: Digest,
         shards: &[SubmittedShard],
     ) -> Result<(), CallError> {
-        let context = &self.context;
-        let copy_shard = async |(_, shard): &SubmittedShard| {
-            self.start_standby_copy(shard.clone()).await.map_err(CallError::from_unavailability)?
-        };
-        let holders = try_join_all(shards.iter().map(copy_shard)).await?;
-        let mut addresses = BTreeSet::from_iter(holders.into_iter().flatten().map(|it| it.address));
-        // Every evaluator gets the header with its own check.
-        let roster = context.get_own_roster();
-        let placement = Placement::new(context.group, &roster, &shares.layout, shares.epoch);
-        for shard in 0..shares.layout.get_shard_count() {
-            if !addresses.is_empty()
-                && let Some(evaluator) = placement.find_evaluator(shard)
-            {
-                addresses.remove(&evaluator.address);
-            }
+        let Some((header, _)) = shards.first() else { return Ok(()) };
+        // A check is repeated while it waits, and must not start a task each time.
+        for (_, shard) in shards {
+            drop(shard.standby.lock().await);
         }
-        let send_header = async |address| {
-            let (header, peer) = (shards[0].0.clone(), create_peer(context.group, address));
-            let request =
-                CheckShards { header, submission_id, shards: Vec::new(), must_be_durable: false };
-            context.client.call_rpc(&peer, &request, CATCH_UP_TIMEOUT).await
+        let copies = self.start_standby_copies(shards.iter().map(|it| it.1.clone()).collect());
+        let mut addresses = BTreeSet::new();
+        for holder in copies.await.map_err(CallError::from_unavailability)? {
+            addresses.extend(holder?.map(|node| node.address));
+        }
+        // Every evaluator gets the header with its own check.
+        let rankings = shares.get_rankings(self.context.group, &self.context.get_own_roster());
+        addresses.retain(|address| !rankings.shards_by_address.contains_key(address));
+        let check = ShardCheck {
+            header: header.clone(),
+            submission_id,
+            shards: Vec::new(),
+            must_be_durable: false,
+            waited_millis: 0,
         };
-        try_join_all(addresses.into_iter().map(send_header)).await.map(drop)
+        try_join_all(addresses.iter().map(|it| self.checks.run_check(it, &check))).await.map(drop)
     }
 
-    /// The task returns the node that has the copy, unless none is needed. It sends none while the
-    /// last holder has stayed live.
-    pub(super) fn start_standby_copy(
+    pub(super) fn start_standby_copies(
         self: &Arc<Self>,
-        shard: Arc<CheckedShard>,
-    ) -> JoinHandle<Result<Option<RosterNode>, CallError>> {
+        shards: Vec<Arc<CheckedShard>>,
+    ) -> JoinHandle<Vec<CopyResult>> {
         let ingest = self.clone();
-        tokio::spawn(async move {
-            let mut holder = shard.standby.lock().await;
-            loop {
-                let candidates = ingest.rank_standbys(&ingest.context.replica.get_state(), &shard);
-                if candidates.is_empty() {
-                    return Ok(None);
-                }
-                if holder.as_ref().is_some_and(|holder| candidates.contains(holder)) {
-                    return Ok(holder.clone());
-                }
-                let is_outdated = |state: &GroupState| {
-                    ingest.rank_standbys(state, &shard).first() != candidates.first()
-                };
-                tokio::select! {
-                    biased;
-                    node = ingest.send_standby_copy(&candidates, &shard) => *holder = node?,
-                    () = ingest.milestones.wait_until(is_outdated) => {}
-                }
+        tokio::spawn(async move { join_all(shards.iter().map(|it| ingest.copy_shard(it))).await })
+    }
+
+    /// Sends no copy while the last holder has stayed live.
+    async fn copy_shard(&self, shard: &Arc<CheckedShard>) -> CopyResult {
+        let mut holder = shard.standby.lock().await;
+        loop {
+            let candidates = self.rank_standbys(&self.context.replica.get_state(), shard);
+            if candidates.is_empty() {
+                return Ok(None);
             }
-        })
+            if holder.as_ref().is_some_and(|holder| candidates.contains(holder)) {
+                return Ok(holder.clone());
+            }
+            let is_outdated =
+                |state: &GroupState| self.rank_standbys(state, shard).first() != candidates.first();
+            tokio::select! {
+                biased;
+                node = self.send_standby_copy(&candidates, shard) => *holder = node?,
+                () = self.milestones.wait_until(is_outdated) => {}
+            }
+        }
     }
 
     /// Returns the other live nodes in the order in which they take `shard`. Returns none after the
@@ -89,32 +90,30 @@ impl Ingest {
         if !state.is_accepting(epoch) {
             return Vec::new();
         }
-        let (roster, shares) =
-            (state.get_roster(context.group), self.store.get_epoch_shares(epoch));
-        let placement = Placement::new(context.group, roster, &shares.layout, epoch);
-        let nodes = placement.rank_nodes(shard.metadata.shard).into_iter();
-        nodes.filter(|node| node.is_live() && node.name != context.name).cloned().collect()
+        let shares = self.store.get_epoch_shares(epoch);
+        let rankings = shares.get_rankings(context.group, state.get_roster(context.group));
+        let nodes = rankings.list_live_nodes(shard.metadata.shard);
+        nodes.filter(|node| node.name != context.name).cloned().collect()
     }
 
     async fn send_standby_copy(
         &self,
         candidates: &[RosterNode],
-        shard: &CheckedShard,
-    ) -> Result<Option<RosterNode>, CallError> {
-        let (context, request) = (&self.context, ForwardShard(shard.metadata.clone()));
+        shard: &Arc<CheckedShard>,
+    ) -> CopyResult {
+        let (context, epoch) = (&self.context, shard.metadata.epoch);
         let holder = Mutex::new(None);
         let send_copy = async |node: RosterNode| {
-            let (peer, blobs) = (create_peer(context.group, &node.address), &shard.shares.blobs);
-            let client = &context.client;
-            client.call_with_attachments(&peer, &request, blobs.clone(), COPY_TIMEOUT).await?;
-            context.speed.delivered_bytes.add_blobs(blobs);
+            self.forwards.submit_item((node.address.clone(), epoch), shard.clone()).await?;
+            context.speed.delivered_bytes.add_blobs(&shard.shares.blobs);
             *holder.lock() = Some(node);
             Ok(())
         };
-        let groups = self.store.get_epoch_shares(shard.metadata.epoch).groups;
+        let shares = self.store.get_epoch_shares(epoch);
+        let hedge_delay = compute_standby_hedge_delay(shares.get_member_count());
         let component = shard.metadata.descriptor.explicit_component;
-        let copy = write_copies(candidates.iter().collect(), 1, SHARE_COPY_HEDGE_DELAY, &send_copy);
-        let is_deferrable = is_copy_deferrable(groups, context.group, component);
+        let copy = write_copies(candidates.iter().collect(), 1, hedge_delay, &send_copy);
+        let is_deferrable = is_copy_deferrable(shares.groups, context.group, component);
         self.copy_priority.run_copy(is_deferrable, copy).await?;
         Ok(holder.into_inner())
     }

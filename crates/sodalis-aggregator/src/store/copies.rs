@@ -1,6 +1,7 @@
 //! Makes a shard durable on its evaluator and its standby.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -42,8 +43,10 @@ pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
         let open = state.get_open_epochs().get(&shares.epoch);
         let seal_delay = STALLED_SEAL_DELAY + context.compute_load_allowance();
         let delay = open.and_then(|open| open.manifest.as_ref()).map_or(seal_delay, |it| {
-            STALLED_EVALUATION_DELAY
-                + STALLED_EVALUATION_DELAY_PER_MEMBER * it.contributors.len() as u32
+            let delay = STALLED_EVALUATION_DELAY_PER_MEMBER * it.contributors.len() as u32;
+            // The copies must be complete before the vote deadline.
+            let timing = context.get_consortium().get_configuration(shares.epoch).timing;
+            STALLED_EVALUATION_DELAY + delay.min(Duration::from_millis(timing.vote_deadline_ms / 3))
         });
         let stall_time = shares.get_last_arrival_time() + delay;
         if stall_time <= Instant::now() {

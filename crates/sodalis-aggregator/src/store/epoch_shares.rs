@@ -1,18 +1,20 @@
 //! The shards of one epoch in this node's memory. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader};
-use sodalis_protocol::{Consortium, Digest, Epoch, GroupSet, Name};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, GroupSet, Name};
 use sodalis_sketch::Layout;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::CheckedShard;
+use super::rankings::ShardRankings;
 use crate::waiting::wait_for_value;
 
 /// A shard with the header that commits to it.
@@ -27,6 +29,8 @@ pub struct EpochShares {
     members: BTreeMap<Name, watch::Sender<MemberShares>>,
     /// For each shard index, the uploaded shards in the order of their arrival.
     arrivals: Vec<watch::Sender<Vec<Arc<CheckedShard>>>>,
+    /// For the last roster of this node's group.
+    rankings: Mutex<Option<Arc<ShardRankings>>>,
     last_arrival_time: Mutex<Instant>,
     creation_time: Instant,
     /// Cancelled once the store has dropped the epoch, so that every other holder does too.
@@ -41,11 +45,13 @@ struct MemberShares {
     shards: BTreeMap<usize, Vec<Arc<CheckedShard>>>,
 }
 
-/// Whether a shard counts against its member's [`MAX_UPLOADS_PER_EPOCH`].
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
     Upload,
-    /// A submission that this group has accepted, or that is in its manifest.
+    /// Another node of this group, which has checked the upload.
+    Forward,
+    /// A submission that this group has accepted, or that is in its manifest. It does not count against
+    /// its member's [`MAX_UPLOADS_PER_EPOCH`].
     Committed,
 }
 
@@ -75,6 +81,7 @@ impl EpochShares {
             groups: configuration.get_groups(),
             members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
             arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
+            rankings: Mutex::default(),
             last_arrival_time: Mutex::new(Instant::now()),
             creation_time: Instant::now(),
             deletion: CancellationToken::new(),
@@ -84,6 +91,24 @@ impl EpochShares {
 
     pub fn has_member(&self, member: &Name) -> bool {
         self.members.contains_key(member)
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// `group` is that of this node, and `roster` belongs to it.
+    pub fn get_rankings(&self, group: GroupId, roster: &Arc<Roster>) -> Arc<ShardRankings> {
+        let mut rankings = self.rankings.lock();
+        rankings.take_if(|known| !Arc::ptr_eq(&known.roster, roster));
+        let create_rankings = || ShardRankings::new(group, roster, &self.layout, self.epoch).into();
+        rankings.get_or_insert_with(create_rankings).clone()
+    }
+
+    /// Returns whether any upload of `member` has a shard with one of `indices` here.
+    pub fn has_any_shard(&self, member: &Name, indices: &BTreeSet<usize>) -> bool {
+        let shares = self.members.get(member).map(watch::Sender::borrow);
+        shares.is_some_and(|shares| shares.shards.keys().any(|index| indices.contains(index)))
     }
 
     /// Keeps `shard`, which was checked against this layout. Returns it, or an equal earlier one.
@@ -100,14 +125,14 @@ impl EpochShares {
                 result = Ok(equal.clone());
                 return false;
             }
-            if origin == Origin::Upload && known.len() >= MAX_UPLOADS_PER_EPOCH {
+            if origin != Origin::Committed && known.len() >= MAX_UPLOADS_PER_EPOCH {
                 result = Err(TooManyUploads { member: member.clone(), shard: index });
                 return false;
             }
             known.push(shard.clone());
             true
         });
-        if is_new && origin == Origin::Upload {
+        if is_new && origin != Origin::Committed {
             self.arrivals[index].send_modify(|arrivals| arrivals.push(shard.clone()));
             *self.last_arrival_time.lock() = Instant::now();
         }
@@ -138,6 +163,20 @@ impl EpochShares {
             Some(shares) => wait_for_value(shares, |shares| shares.find_shard(id, shard)).await,
             None => std::future::pending().await,
         }
+    }
+
+    /// Like [`Self::wait_for_shard`], for each of `shards`.
+    pub async fn wait_for_shards(
+        &self,
+        member: &Name,
+        id: Digest,
+        shards: &[usize],
+    ) -> Vec<SubmittedShard> {
+        let mut arrived = Vec::with_capacity(shards.len());
+        for &shard in shards {
+            arrived.push(self.wait_for_shard(member, id, shard).await);
+        }
+        arrived
     }
 
     /// Waits for the arrival with the number `arrival_index` among those of `shard`.

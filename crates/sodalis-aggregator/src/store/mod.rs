@@ -8,6 +8,7 @@ mod copies;
 mod epoch_shares;
 mod fetch;
 mod files;
+mod rankings;
 mod recovery;
 mod shard;
 
@@ -100,26 +101,37 @@ impl ShareStore {
         epochs[&epoch].clone()
     }
 
-    /// Checks `blobs` against `metadata`, and keeps them. Hashes them on the calling thread.
+    /// Keeps the result of [`Self::check_shard`].
     pub fn insert_shard(
         &self,
         metadata: ShardMetadata,
         blobs: Vec<Bytes>,
         origin: Origin,
     ) -> Result<Arc<CheckedShard>, CallError> {
+        let shares = self.get_epoch_shares(metadata.epoch);
+        let shard = self.check_shard(&shares, metadata, blobs, origin)?;
+        shares.insert_shard(shard, origin).map_err(CallError::from_invalid_request)
+    }
+
+    /// Checks `blobs` against `metadata` and the layout of `shares`. Hashes them on the calling thread.
+    pub fn check_shard(
+        &self,
+        shares: &EpochShares,
+        metadata: ShardMetadata,
+        blobs: Vec<Bytes>,
+        origin: Origin,
+    ) -> Result<Arc<CheckedShard>, CallError> {
         self.context.speed.received_bytes.add_blobs(&blobs);
         let ShardMetadata { epoch, configuration_hash: received, .. } = metadata;
-        let (consortium, shares) = (self.context.get_consortium(), self.get_epoch_shares(epoch));
-        let expected = shares.configuration_hash;
+        let (consortium, expected) = (self.context.get_consortium(), shares.configuration_hash);
         if received != expected || received != consortium.get_configuration_hash(epoch) {
             // Retryable, because this node may be the one that lacks a configuration version.
             return Err(CallError::Unavailable(format!(
                 "the shard names configuration {received}, but epoch {epoch} uses {expected}"
             )));
         }
-        let shard = (metadata.check_blobs(&consortium, &shares, self.context.group, blobs))
-            .map_err(CallError::from_invalid_request)?;
-        shares.insert_shard(shard, origin).map_err(CallError::from_invalid_request)
+        (metadata.check_blobs(&consortium, shares, self.context.group, blobs, origin))
+            .map_err(CallError::from_invalid_request)
     }
 
     /// Like [`Self::insert_shard`], for a shard of a committed submission. Keeps its header too.

@@ -8,11 +8,14 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::epoch::RosterNode;
 use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Name};
-use sodalis_sketch::{GroupShares, ShardDescriptor, ShardPosition, ShareError};
+use sodalis_sketch::{
+    GroupShares, ShardDescriptor, ShardPosition, ShareError, get_component_size,
+    list_held_components, open_component,
+};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
-use super::EpochShares;
+use super::{EpochShares, Origin};
 
 /// The public half of a member's shard. Its blobs travel beside it, as attachments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +55,8 @@ pub enum ShardError {
     UnknownMember { member: Name, epoch: Epoch },
     #[error("the header does not commit to the descriptor of shard {0}")]
     NotInHeader(usize),
+    #[error("the components of forwarded shard {0} do not have the sizes of the layout")]
+    WrongSizes(usize),
     #[error(transparent)]
     Share(#[from] ShareError),
 }
@@ -71,19 +76,26 @@ impl ShardMetadata {
         }
     }
 
-    /// Checks the number, sizes, formats and commitments of `blobs`. Hashes them.
+    /// Checks the number, sizes, formats and commitments of `blobs`. Hashes them, unless the node that
+    /// forwarded them has.
     pub fn check_blobs(
         self,
         consortium: &Consortium,
         epoch_shares: &EpochShares,
         group: GroupId,
         blobs: Vec<Bytes>,
+        origin: Origin,
     ) -> Result<Arc<CheckedShard>, ShardError> {
         if !epoch_shares.has_member(&self.member) {
             return Err(ShardError::UnknownMember { member: self.member, epoch: self.epoch });
         }
         let position = self.get_position(consortium, epoch_shares);
-        let shares = self.descriptor.check_shares(&position, group.get_index(), blobs)?;
+        let shares = if origin == Origin::Forward {
+            self.check_formats(&position, group, &blobs)?;
+            self.descriptor.create_shares(&position.context, self.shard, group.get_index(), blobs)
+        } else {
+            self.descriptor.check_shares(&position, group.get_index(), blobs)?
+        };
         let (standby, is_synced, replication, copy_failure_time) = Default::default();
         Ok(Arc::new(CheckedShard {
             metadata: self,
@@ -93,6 +105,21 @@ impl ShardMetadata {
             replication,
             copy_failure_time,
         }))
+    }
+
+    fn check_formats(
+        &self,
+        &ShardPosition { layout, shard, group_count, .. }: &ShardPosition,
+        group: GroupId,
+        blobs: &[Bytes],
+    ) -> Result<(), ShardError> {
+        let explicit_component = self.descriptor.explicit_component;
+        let sizes = list_held_components(group_count, group.get_index())
+            .map(|component| get_component_size(layout, shard, component == explicit_component));
+        if shard >= layout.get_shard_count() || sizes.ne(blobs.iter().map(Bytes::len)) {
+            return Err(ShardError::WrongSizes(shard));
+        }
+        Ok(blobs.iter().try_for_each(|blob| open_component(layout, shard, blob).map(drop))?)
     }
 }
 

@@ -37,7 +37,7 @@ use crate::quorum::Quorums;
 use crate::{Digest, Epoch, GroupId, GroupSet, Name, Party, PerGroup, PublicKey};
 
 /// The largest supported consortium.
-pub const MAX_MEMBER_COUNT: usize = 1000;
+pub const MAX_MEMBER_COUNT: usize = 5000;
 /// The lowest `min_reporters` that a configuration may set.
 pub const MIN_REPORTERS: usize = 3;
 /// The lowest `min_contributors` that a configuration may set.

@@ -25,6 +25,8 @@ pub struct Planner<'a> {
     pub unix_millis: u64,
     /// How long this node has been the leader, by its monotonic clock.
     pub leadership_millis: u64,
+    /// How long ago this leader last saw a new certificate in `state`, or `u64::MAX` if it has not.
+    pub millis_since_certificate: u64,
     /// The result of the last [`Self::update_queue`] of this leader.
     pub queue: &'a EvaluationQueue,
     /// The [`Plan::view_timers`] of this leader's last plan.

@@ -17,6 +17,8 @@ use crate::{Consortium, Digest, Epoch, Gap, GroupId, Name, Party, Signed, Statem
 const STRAGGLER_MISS_COUNT: usize = 2;
 /// A new leader waits for `seal_deadline_ms` divided by this, while nodes repeat their `Accept`s.
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
+/// Uploads are still arriving while the last certificate is younger than `seal_deadline_ms` divided by this.
+const ARRIVAL_GAP_DIVISOR: u64 = 4;
 /// How long past `seal_deadline_ms` one of four groups waits for the certificate of an upload that it
 /// has accepted. If a faulty group withholds its acceptance, the gateway must first upload to the spare.
 const CERTIFICATE_TIMEOUT_MILLIS: u64 = 2_000;
@@ -205,6 +207,12 @@ impl Planner<'_> {
         }
         if elapsed_ms < timing.seal_deadline_ms
             || self.leadership_millis < timing.seal_deadline_ms / NEW_LEADER_DELAY_DIVISOR
+        {
+            return false;
+        }
+        // The nodes' links may need longer than the deadline, which is no fault of the last members.
+        if self.millis_since_certificate < timing.seal_deadline_ms / ARRIVAL_GAP_DIVISOR
+            && missing.clone().any(|name| !self.state.is_straggler(epoch, name))
         {
             return false;
         }

@@ -31,6 +31,7 @@ pub fn create_default_planner<'a>(
         store,
         unix_millis: 0,
         leadership_millis: 0,
+        millis_since_certificate: u64::MAX,
         queue: const { &EvaluationQueue::new() },
         view_timers: const { &ViewTimers::new() },
         silent_groups: GroupSet::default(),

@@ -9,14 +9,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::{
-    CheckShards, DeliverMessages, FetchShares, ForwardShard, Hello, Nonce, SessionId, ShardId,
+    CheckShards, DeliverMessages, FetchShares, ForwardShards, Hello, Nonce, SessionId, ShardId,
 };
 use sodalis_mpc::MessageKind;
 use sodalis_net::{CallError, Message};
 use sodalis_protocol::GroupId::{self, A, B, C, D};
-use sodalis_protocol::member_api::UploadShard;
+use sodalis_protocol::member_api::UploadShards;
 use sodalis_protocol::rpc::{Rpc, decode_value};
-use sodalis_protocol::submission::SubmissionHeader;
 use sodalis_protocol::{Digest, GroupSet, Party, Triple};
 use sodalis_simulation::Scenario;
 use sodalis_simulation::world::Machine;
@@ -86,7 +85,7 @@ fn spare_of_a_healthy_epoch_gets_no_shares_and_signs_receipts() {
         let senders = Arc::new(Mutex::new(BTreeSet::new()));
         let recorded = senders.clone();
         cluster.set_interceptor(move |machine, method, _| {
-            if [ForwardShard::METHOD, FetchShares::METHOD, Hello::METHOD].contains(&method) {
+            if [ForwardShards::METHOD, FetchShares::METHOD, Hello::METHOD].contains(&method) {
                 recorded.lock().insert(get_group(machine));
             }
             Ok(())
@@ -314,19 +313,11 @@ fn member_cannot_give_the_spare_another_input_than_the_primaries() {
         block_deliveries(&cluster, &[A], CallError::Timeout(1));
         let (submissions, other) =
             (cluster.create_submissions(), cluster.create_submission(0, EPOCH));
-        let SubmissionHeader { epoch, configuration_hash, .. } = *other.header;
         for blob_index in 0..3 {
             let shard = submissions[0].get_shard(0);
             let mut blobs = shard.select_shares(D.get_index());
             flip_bit(&mut blobs[blob_index], 40);
-            let descriptor = shard.descriptor;
-            let request = UploadShard {
-                epoch,
-                configuration_hash,
-                shard: 0,
-                descriptor,
-                roster_generation: 0,
-            };
+            let request = UploadShards::for_shard(&other.header, 0, shard.descriptor);
             assert_error_contains(
                 cluster.call_machine("m01", "d1", &request, blobs).await,
                 "commitment",

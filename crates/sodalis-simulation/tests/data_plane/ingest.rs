@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use sodalis_aggregator::peer_api::ForwardShard;
+use sodalis_aggregator::peer_api::ForwardShards;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::A;
 use sodalis_protocol::acceptance::AcceptanceCertificate;
-use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShards};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
 use sodalis_protocol::testing::TestConsortium;
@@ -27,11 +27,8 @@ async fn upload_blobs(
     submission: &Submission,
     blobs: &[Bytes],
 ) -> Result<String, CallError> {
-    let SubmissionHeader { epoch, configuration_hash, .. } = *submission.header;
-    let descriptor = submission.descriptors[0].clone();
-    let request =
-        UploadShard { epoch, configuration_hash, shard: 0, descriptor, roster_generation: 0 };
-    Ok(cluster.call_machine(caller, node, &request, blobs.to_vec()).await?.0.to_string())
+    let request = UploadShards::for_shard(&submission.header, 0, submission.descriptors[0].clone());
+    Ok(cluster.call_machine(caller, node, &request, blobs.to_vec()).await?.0[0].to_string())
 }
 
 fn create_long_poll(header: &Signed<SubmissionHeader>) -> Submit {
@@ -148,7 +145,7 @@ fn misplaced_shards_are_forwarded_up_to_the_limit_of_their_member() {
         let forward_count = Arc::new(AtomicUsize::new(0));
         let counter = forward_count.clone();
         cluster.set_interceptor(move |_, method, _| {
-            counter.fetch_add(usize::from(method == ForwardShard::METHOD), Ordering::Relaxed);
+            counter.fetch_add(usize::from(method == ForwardShards::METHOD), Ordering::Relaxed);
             Ok(())
         });
         let nodes = cluster.rank_nodes(A, 0);

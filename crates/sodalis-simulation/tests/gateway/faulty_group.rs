@@ -19,11 +19,7 @@ fn false_rosters_and_held_shards_neither_delay_nor_add_to_the_other_groups_uploa
             });
             let count_shards = |epoch, group| {
                 let state = fixture.state.lock();
-                state
-                    .shards
-                    .iter()
-                    .filter(|it| (it.request.epoch, it.group) == (epoch, group))
-                    .count()
+                state.shards.iter().filter(|it| (it.epoch, it.group) == (epoch, group)).count()
             };
             let layout = fixture.keys.consortium.get_latest().create_layout(FIRST_EPOCH);
             fixture.sleep_until(FIRST_EPOCH, 2000).await;

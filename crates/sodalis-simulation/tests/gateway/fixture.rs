@@ -18,7 +18,8 @@ use sodalis_protocol::epoch::Abstain;
 use sodalis_protocol::epoch::{Roster, RosterNode};
 use sodalis_protocol::ledger::{Contributors, Manifest, Outcome};
 use sodalis_protocol::member_api::{
-    Announce, GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShard,
+    Announce, GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShards, UploadedShard,
+    split_attachments,
 };
 use sodalis_protocol::submission::{Receipt, Verdict, compute_share_context};
 use sodalis_protocol::testing::TestConsortium;
@@ -54,7 +55,9 @@ pub struct ReceivedShard {
     pub id: Digest,
     /// The arrival, in milliseconds after the close.
     pub offset_millis: i64,
-    pub request: UploadShard,
+    pub epoch: Epoch,
+    pub index: usize,
+    pub descriptor: sodalis_sketch::ShardDescriptor,
     pub blobs: Vec<Bytes>,
 }
 
@@ -289,17 +292,25 @@ impl Fixture {
         });
         router.add_route_with_attachments(
             &node,
-            async |(fixture, machine, group), caller, request: UploadShard, blobs| {
-                let UploadShard { epoch, shard, ref descriptor, .. } = request;
+            async |(fixture, machine, group), caller, request: UploadShards, blobs| {
+                let UploadShards { epoch, shards, .. } = request;
                 let context = compute_share_context(&fixture.keys.consortium, epoch, &caller.name);
-                let id = Digest(descriptor.compute_id(&context, shard));
-                let offset_millis = fixture.get_offset_millis(epoch);
-                let shard = ReceivedShard { group, id, offset_millis, request, blobs };
-                fixture.state.lock().shards.push(shard);
+                let holders = vec![machine.identity.name.clone(); shards.len()];
+                let blob_lists =
+                    split_attachments(&blobs, shards.len()).unwrap().map(<[_]>::to_vec);
+                for (UploadedShard { index, descriptor }, blobs) in
+                    shards.into_iter().zip(blob_lists)
+                {
+                    let id = Digest(descriptor.compute_id(&context, index));
+                    let offset_millis = fixture.get_offset_millis(epoch);
+                    let shard =
+                        ReceivedShard { group, id, offset_millis, epoch, index, descriptor, blobs };
+                    fixture.state.lock().shards.push(shard);
+                }
                 if fixture.find_behavior(&machine, group) == Some(Behavior::HoldShards) {
                     std::future::pending::<()>().await;
                 }
-                Ok((machine.identity.name.clone(), Vec::new()))
+                Ok((holders, Vec::new()))
             },
         );
         router.add_route(&node, async |(fixture, machine, group), _, request| {
@@ -393,7 +404,7 @@ impl Fixture {
             submission_id,
             gap: header.gap,
             components: shards.iter().flat_map(|shard| shard.blobs.clone()).collect(),
-            descriptors: shards.iter().map(|shard| shard.request.descriptor.clone()).collect(),
+            descriptors: shards.iter().map(|shard| shard.descriptor.clone()).collect(),
         });
         let behavior = self.find_behavior(machine, group);
         let (verdict, signer) = match behavior.unwrap_or(Behavior::Answer(Verdict::Accepted)) {

@@ -190,7 +190,7 @@ fn gateway_submits_to_a_new_operator_only_after_the_approval() {
         let first_epoch = FIRST_EPOCH + window_length;
         fixture.sleep_until(first_epoch, 5000).await;
         fixture.assert_abstained_at(first_epoch, 0..100);
-        assert!(fixture.state.lock().shards.iter().all(|shard| shard.request.epoch < first_epoch));
+        assert!(fixture.state.lock().shards.iter().all(|shard| shard.epoch < first_epoch));
         assert_eq!(find_problem(), Some(("operator_unapproved", true)));
 
         fixture.get_gateway().set_approvals(approvals);

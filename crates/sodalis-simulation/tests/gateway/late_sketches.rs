@@ -132,7 +132,7 @@ fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
             GroupSet::THREE.into_iter().flat_map(|g| order.iter().map(move |i| (g, i)))
         {
             let mut shards = fixture.state.lock().shards.clone();
-            shards.retain(|shard| (shard.group, shard.request.shard) == (group, index));
+            shards.retain(|shard| (shard.group, shard.index) == (group, index));
             let [real, filler, late] = &shards[..] else { panic!("got {} uploads", shards.len()) };
             // The network's delay varies by a few milliseconds.
             assert!(real.offset_millis.abs_diff(filler.offset_millis) <= 10, "shard {index}");

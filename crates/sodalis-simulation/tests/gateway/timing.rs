@@ -132,8 +132,7 @@ fn uniformly_slow_group_does_not_get_uploads_twice() {
         fixture.sleep_until(FIRST_EPOCH + 5, 5000).await;
         for epoch in (1..=5).map(|index| FIRST_EPOCH + index) {
             let layout = fixture.keys.consortium.get_latest().create_layout(epoch);
-            let count =
-                fixture.state.lock().shards.iter().filter(|it| it.request.epoch == epoch).count();
+            let count = fixture.state.lock().shards.iter().filter(|it| it.epoch == epoch).count();
             assert_eq!(count, 3 * layout.get_shard_count(), "epoch={epoch}");
         }
     });

@@ -10,7 +10,7 @@ fn gateway_sends_no_share_beyond_the_window_after_its_ledger() {
         let fixture = Fixture::start_servers(&world, |_| {});
         let end_epoch = fixture.keys.consortium.get_window_end(FIRST_EPOCH);
         let get_last_epoch =
-            || fixture.state.lock().shards.iter().map(|it| it.request.epoch).max().unwrap();
+            || fixture.state.lock().shards.iter().map(|it| it.epoch).max().unwrap();
         fixture.sleep_until(end_epoch + 1, 5_000).await;
         assert_eq!(get_last_epoch() + 1, end_epoch);
         for _ in 0..3 {

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use sodalis_net::timeouts::{
-    MAX_OVERDUE_POLL_DURATION, MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY,
-    POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT, compute_load_allowance,
+    CATCH_UP_TIMEOUT, MAX_OVERDUE_POLL_DURATION, MAX_RETRY_DELAY, MIN_POLL_DURATION,
+    MIN_RETRY_DELAY, POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT, compute_load_allowance,
 };
 use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
-use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShards, UploadedShard};
 use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement, Triple};
 use sodalis_sketch::{Layout, SplitShard};
@@ -36,8 +36,21 @@ pub enum Input {
 }
 
 enum CallResult {
-    Shard(usize, Result<Name, CallError>),
+    /// The shards of a call, and the node that has each of them.
+    Shards(Vec<usize>, Result<Vec<Name>, CallError>),
     Header(Box<Result<SubmitResponse, CallError>>),
+}
+
+/// Cancels its call once other calls have replaced it for all its shards.
+struct CallGuard {
+    call_index: usize,
+    handle: AbortHandle,
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
 }
 
 pub struct UploadDriver {
@@ -111,20 +124,25 @@ impl UploadDriver {
     ) -> Option<Signed<Receipt>> {
         let mut calls = FuturesUnordered::new();
         // By shard index. The poll has the key `None`.
-        let mut call_handles = BTreeMap::<Option<usize>, AbortHandle>::new();
+        let mut guards = BTreeMap::<Option<usize>, Arc<CallGuard>>::new();
+        let mut call_count = 0;
         let (mut new_inputs, mut has_more_inputs) = (Vec::new(), true);
         let mut progress = self.progress.subscribe();
         let mut unreachable_groups = self.uploader.unreachable_groups.subscribe();
         loop {
             self.follow_progress();
             while let Some(action) = self.state.poll_action() {
+                let call_index = call_count;
+                call_count += 1;
                 let (call, handle) = abortable(self.start_call(&action));
-                calls.push(call);
-                let key = match action {
-                    Action::SendShard { shard, .. } => Some(shard),
-                    Action::SendHeader { .. } => None,
-                };
-                call_handles.insert(key, handle).inspect(AbortHandle::abort);
+                calls.push(call.map_ok(move |result| (call_index, result)));
+                let guard = Arc::new(CallGuard { call_index, handle });
+                match action {
+                    Action::SendShards { shards, .. } => {
+                        guards.extend(shards.into_iter().map(|shard| (Some(shard), guard.clone())));
+                    }
+                    Action::SendHeader { .. } => _ = guards.insert(None, guard),
+                }
             }
             if calls.is_empty() && !has_more_inputs {
                 return None;
@@ -133,11 +151,11 @@ impl UploadDriver {
             tokio::select! {
                 biased;
                 Some(result) = calls.next() => match result {
-                    Ok(CallResult::Shard(shard, result)) => {
-                        result.as_ref().err().inspect(|error| self.log_failure(error));
-                        self.state.handle_shard_result(shard, result);
+                    Ok((call_index, CallResult::Shards(shards, result))) => {
+                        let is_current = |shard| guards[&Some(shard)].call_index == call_index;
+                        self.handle_shard_results(shards, result, is_current);
                     }
-                    Ok(CallResult::Header(result)) => {
+                    Ok((_, CallResult::Header(result))) => {
                         if let Some(receipt) = self.handle_response(*result) {
                             return receipt;
                         }
@@ -152,6 +170,36 @@ impl UploadDriver {
                 Ok(()) = unreachable_groups.changed() => {}
                 () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {}
             }
+        }
+    }
+
+    /// Ignores the shards that a later call has taken over, for which `is_current` fails.
+    fn handle_shard_results(
+        &mut self,
+        shards: Vec<usize>,
+        result: Result<Vec<Name>, CallError>,
+        is_current: impl Fn(usize) -> bool,
+    ) {
+        let result = result.and_then(|holders| match holders.len() == shards.len() {
+            true => Ok(holders),
+            false => Err(CallError::from_misbehavior("the response has another number of shards")),
+        });
+        match &result {
+            // No driver needs to wake for this change.
+            Ok(_) => {
+                _ = self.progress.send_if_modified(|progress| {
+                    for &shard in &shards {
+                        let groups = progress.shard_holders.entry(shard).or_default();
+                        *groups = groups.with(self.group);
+                    }
+                    false
+                })
+            }
+            Err(error) => self.log_failure(error),
+        }
+        for (index, shard) in shards.into_iter().enumerate().filter(|it| is_current(it.1)) {
+            let holder = result.as_ref().map(|holders| holders[index].clone());
+            self.state.handle_shard_result(shard, holder.map_err(CallError::clone));
         }
     }
 
@@ -205,7 +253,9 @@ impl UploadDriver {
         }
         if let Some(header) = new_header {
             let members = &self.uploader.consortium.get_configuration(self.epoch).members;
-            self.state.handle_header(members.range(..header.member.clone()).count());
+            // The spare has nothing to report before the certificate, which replaces this poll.
+            let delay = if self.sends_shares { Duration::ZERO } else { self.get_poll_duration() };
+            self.state.handle_header(members.range(..header.member.clone()).count(), delay);
             (self.header, self.header_time) = (Some(header), Instant::now());
         }
     }
@@ -213,6 +263,12 @@ impl UploadDriver {
     fn get_seal_deadline(&self) -> Duration {
         let timing = self.uploader.consortium.get_configuration(self.epoch).timing;
         Duration::from_millis(timing.seal_deadline_ms)
+    }
+
+    /// Returns how long a node may hold a poll that the seal waits for.
+    fn get_poll_duration(&self) -> Duration {
+        let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
+        (POLL_DURATION_PER_MEMBER * member_count as u32).clamp(MIN_POLL_DURATION, CATCH_UP_TIMEOUT)
     }
 
     /// Returns how long a node may hold a poll, and when the poll times out.
@@ -225,32 +281,37 @@ impl UploadDriver {
         let overdue_duration = self.header_time.elapsed().saturating_sub(self.get_seal_deadline());
         let is_certified = self.progress.borrow().certified_groups.contains(&self.group);
         let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified)))
-            .max(POLL_DURATION_PER_MEMBER * member_count as u32)
+            .max(self.get_poll_duration())
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
         let allowance = compute_load_allowance(member_count) * u32::from(self.has_acceptance());
         (wait_duration, wait_duration + response_timeout + allowance)
     }
 
     fn start_call(&mut self, action: &Action) -> BoxFuture<'static, CallResult> {
-        let (Action::SendShard { address, delay, .. } | Action::SendHeader { address, delay, .. }) =
+        let (Action::SendShards { address, delay, .. } | Action::SendHeader { address, delay, .. }) =
             action;
         let peer = Peer { party: Party::Group(self.group), address: address.clone() };
         let (client, roster_generation) =
             (self.uploader.client.clone(), self.state.get_roster().generation);
         let call = match *action {
-            Action::SendShard { shard, is_relayed, .. } => {
-                let request = UploadShard {
+            Action::SendShards { ref shards, is_relayed, .. } => {
+                let describe_shard = |&index: &usize| UploadedShard {
+                    index,
+                    descriptor: self.shards[&index].descriptor.clone(),
+                };
+                let request = UploadShards {
                     epoch: self.epoch,
                     configuration_hash: self.uploader.consortium.get_configuration_hash(self.epoch),
-                    shard,
-                    descriptor: self.shards[&shard].descriptor.clone(),
+                    shards: shards.iter().map(describe_shard).collect(),
                     // A node forwards a shard that was routed by an older roster.
                     roster_generation: if is_relayed { 0 } else { roster_generation },
                 };
-                let blobs = self.shards[&shard].select_shares(self.group.get_index());
+                let select_blobs = |shard| self.shards[shard].select_shares(self.group.get_index());
+                let (blobs, shards) =
+                    (shards.iter().flat_map(select_blobs).collect(), shards.clone());
                 async move {
                     let call = client.call_with_attachments(&peer, &request, blobs, UPLOAD_TIMEOUT);
-                    CallResult::Shard(shard, call.await.map(|(holder, _)| holder))
+                    CallResult::Shards(shards, call.await.map(|(holders, _)| holders))
                 }
                 .boxed()
             }
@@ -299,6 +360,10 @@ impl UploadDriver {
                 let mut next_time = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now);
                 // A faulty group must not speed up the polls by answering at once.
                 if !has_news {
+                    next_time = next_time.max(self.poll_end_time);
+                }
+                // The certificate normally follows the acceptance, and then replaces this poll.
+                if self.has_acceptance() && self.certificate.is_none() && roster.is_none() {
                     next_time = next_time.max(self.poll_end_time);
                 }
                 let delay = next_time - now;

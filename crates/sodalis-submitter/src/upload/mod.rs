@@ -16,7 +16,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::epoch::Roster;
-use sodalis_protocol::member_api::{Submit, UploadShard};
+use sodalis_protocol::member_api::{Submit, UploadShards};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{Receipt, SubmissionHeader};
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party, PerGroup, Signed, Triple};
@@ -102,7 +102,7 @@ impl Uploader {
     pub fn set_roster(&self, group: GroupId, roster: Arc<Roster>) {
         for node in roster.list_live_nodes() {
             let peer = Peer { party: Party::Group(group), address: node.address.clone() };
-            self.client.prepare_connection(&peer, UploadShard::LANE);
+            self.client.prepare_connection(&peer, UploadShards::LANE);
             self.client.prepare_connection(&peer, Submit::LANE);
         }
         self.rosters.lock()[group] = roster;
@@ -126,6 +126,14 @@ impl Uploader {
         let spare = *self.spare.lock();
         let mut triples = self.get_groups(epoch).list_triples();
         triples.find(|triple| Some(triple.get_excluded()) == spare).unwrap_or(Triple::ABC)
+    }
+
+    /// Returns the median of the live nodes of the primaries of `epoch`, which no single group can choose.
+    pub fn count_primary_nodes(&self, epoch: Epoch) -> usize {
+        let (groups, rosters) = (self.get_primaries(epoch).get_groups(), self.rosters.lock());
+        let mut counts = groups.map(|group| rosters[group].list_live_nodes().count());
+        counts.sort();
+        counts[1]
     }
 
     fn get_groups(&self, epoch: Epoch) -> GroupSet {

@@ -15,6 +15,8 @@ pub struct UploadProgress {
     pub certificate: Option<Arc<AcceptanceCertificate>>,
     /// The groups that have committed the certificate, or have signed that the submission counts.
     pub certified_groups: GroupSet,
+    /// By shard index, the groups of which a node has acknowledged the shard.
+    pub(super) shard_holders: BTreeMap<usize, GroupSet>,
     /// The groups whose upload has ended.
     pub(super) finished_groups: GroupSet,
     /// When the spare gets the shares, unless there is a certificate by then.
@@ -56,6 +58,11 @@ impl UploadProgress {
     /// Returns whether `group` has accepted the submission, or has confirmed its certificate.
     pub fn has_confirmation(&self, group: GroupId) -> bool {
         self.acceptances.contains_key(&group) || self.certified_groups.contains(&group)
+    }
+
+    /// Returns whether every group of a triple has acknowledged `shard`.
+    pub fn has_arrived(&self, shard: usize) -> bool {
+        self.shard_holders.get(&shard).is_some_and(|groups| groups.list_triples().next().is_some())
     }
 
     /// Returns whether a triple has committed the certificate, or has given its final answer. A group

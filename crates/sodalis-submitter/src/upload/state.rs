@@ -1,6 +1,6 @@
 //! Decides what one upload sends to one group, and when. No I/O.
 //!
-//! Each shard goes to its evaluator, once. The header goes to one node as a long poll, whose
+//! Each shard goes to its evaluator, once, and those that are due together share a call. The header goes to one node as a long poll, whose
 //! responses bring a newer roster or name the shards that an evaluator has lost. Only then is a
 //! shard sent again, so a slow group never gets additional bytes. If just one connection has stalled,
 //! another node relays its shards.
@@ -39,13 +39,13 @@ const MAX_POLLS_PER_NODE: u64 = 5;
 /// has delivered none, for this long. On a slow link, the connections take turns.
 const CONNECTION_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A call to make after `delay`. It cancels the previous call for the same shard or header.
+/// A call to make after `delay`. It replaces the previous call for the same shards or header.
 #[derive(Debug, PartialEq)]
 pub enum Action {
-    SendShard {
-        shard: usize,
+    SendShards {
+        shards: Vec<usize>,
         address: String,
-        /// Whether the node at `address` is to forward the shard to its evaluator.
+        /// Whether the node at `address` is to forward the shards to their evaluator.
         is_relayed: bool,
         delay: Duration,
     },
@@ -187,14 +187,8 @@ impl GroupUpload {
         }
     }
 
-    /// Sends each evaluator's `shards` consecutively, so that they share writes and wake-ups.
     pub fn handle_built_shards(&mut self, shards: &[usize]) {
-        let get_name = |shard: usize| self.shards[shard].evaluator.as_ref().map(|node| &node.name);
-        let mut ordered = shards.to_vec();
-        ordered.sort_by_cached_key(|&shard| {
-            shards.iter().position(|&other| get_name(other) == get_name(shard))
-        });
-        ordered.into_iter().for_each(|shard| self.send_shard(shard));
+        shards.iter().for_each(|&shard| self.send_shard(shard));
     }
 
     fn send_shard(&mut self, shard: usize) {
@@ -238,9 +232,10 @@ impl GroupUpload {
         }
     }
 
-    pub fn handle_header(&mut self, member_index: usize) {
+    /// `delay` precedes the first poll.
+    pub fn handle_header(&mut self, member_index: usize, delay: Duration) {
         self.member_index = member_index;
-        self.send_header(Duration::ZERO);
+        self.send_header(delay);
     }
 
     /// Replaces the poll in flight, if there is one, because its request is outdated.
@@ -303,8 +298,33 @@ impl GroupUpload {
         self.has_relayed = true;
         for shard in stalled_shards {
             self.shards[shard].count_transmission();
-            let (address, delay) = (relay.address.clone(), Duration::ZERO);
-            self.actions.push_back(Action::SendShard { shard, address, is_relayed: true, delay });
+            self.add_to_call(shard, relay.address.clone(), true, Duration::ZERO);
+        }
+    }
+
+    /// Adds `shard` to an equal call that has not been polled yet, or else to a new one.
+    fn add_to_call(&mut self, shard: usize, address: String, is_relayed: bool, delay: Duration) {
+        let mut is_added = false;
+        self.actions.retain_mut(|action| {
+            let Action::SendShards {
+                shards,
+                address: other,
+                is_relayed: is_other_relayed,
+                delay: other_delay,
+            } = action
+            else {
+                return true;
+            };
+            shards.retain(|&it| it != shard);
+            if (&address, is_relayed, delay) == (other, *is_other_relayed, *other_delay) {
+                shards.push(shard);
+                is_added = true;
+            }
+            !shards.is_empty()
+        });
+        if !is_added {
+            let shards = vec![shard];
+            self.actions.push_back(Action::SendShards { shards, address, is_relayed, delay });
         }
     }
 
@@ -347,7 +367,7 @@ impl GroupUpload {
             return;
         }
         upload.state = ShardState::InFlight { node: name, send_time: Instant::now() + delay };
-        self.actions.push_back(Action::SendShard { shard, address, is_relayed: false, delay });
+        self.add_to_call(shard, address, false, delay);
     }
 
     /// Prefers evaluators, which are neither dead nor demoted, and stays with one that answers.
@@ -375,19 +395,27 @@ mod tests {
     use sodalis_net::ConnectionFailure;
     use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY};
     use sodalis_protocol::testing::{TestConsortium, create_roster};
+    use sodalis_sketch::LayoutParameters;
 
     use super::*;
 
-    /// Returns an upload whose shards are built, and whose first poll is in flight.
-    fn start_upload() -> GroupUpload {
+    /// Returns an upload to a group of three nodes.
+    fn create_upload(parameters: LayoutParameters) -> GroupUpload {
+        let keys = TestConsortium::with_changes(5, |it| it.layout = parameters.clone());
         let epoch = TestConsortium::FIRST_EPOCH;
-        let layout = TestConsortium::new(5).consortium.get_latest().create_layout(epoch);
+        let layout = keys.consortium.get_latest().create_layout(epoch);
         let backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY, 0);
         let endpoints = vec!["endpoint.invalid:1".to_owned()];
         let mut upload = GroupUpload::new(GroupId::A, epoch, layout.into(), endpoints, backoff);
         upload.handle_roster(create_roster(3, &[]).into());
+        upload
+    }
+
+    /// Returns an upload whose shards are built, and whose first poll is in flight.
+    fn start_upload() -> GroupUpload {
+        let mut upload = create_upload(LayoutParameters::new_minimal());
         upload.handle_built_shards(&Vec::from_iter(0..upload.shards.len()));
-        upload.handle_header(0);
+        upload.handle_header(0, Duration::ZERO);
         upload
     }
 
@@ -395,18 +423,29 @@ mod tests {
     fn deliver_shards(upload: &mut GroupUpload) -> Vec<usize> {
         let mut sent_shards = Vec::new();
         while let Some(action) = upload.poll_action() {
-            if let Action::SendShard { shard, address, .. } = action {
+            if let Action::SendShards { shards, address, .. } = action {
                 let node = upload.roster.nodes.iter().find(|node| node.address == address);
-                upload.handle_shard_result(shard, Ok(node.unwrap().name.clone()));
-                sent_shards.push(shard);
+                let name = node.unwrap().name.clone();
+                shards.iter().for_each(|&it| upload.handle_shard_result(it, Ok(name.clone())));
+                sent_shards.extend(shards);
             }
         }
+        sent_shards.sort();
         sent_shards
     }
 
     fn report_missing(upload: &mut GroupUpload, shard: usize) -> Vec<usize> {
         upload.handle_progress(&[shard, usize::MAX].into(), None, Duration::ZERO);
         deliver_shards(upload)
+    }
+
+    #[test]
+    fn shards_that_are_built_together_take_one_call_for_each_evaluator() {
+        let mut upload = create_upload(LayoutParameters::default());
+        let shard_count = upload.shards.len();
+        upload.handle_built_shards(&Vec::from_iter(0..shard_count));
+        assert!(shard_count > 6 && upload.actions.len() == 3, "{:?}", upload.actions);
+        assert_eq!(deliver_shards(&mut upload), Vec::from_iter(0..shard_count));
     }
 
     #[test]
@@ -446,7 +485,9 @@ mod tests {
 
     fn take_delays(upload: &mut GroupUpload, expected_shard: usize) -> Vec<Duration> {
         let find_delay = |action| match action {
-            Action::SendShard { shard, delay, .. } if shard == expected_shard => Some(delay),
+            Action::SendShards { shards, delay, .. } if shards.contains(&expected_shard) => {
+                Some(delay)
+            }
             _ => None,
         };
         upload.actions.drain(..).filter_map(find_delay).collect()

@@ -11,7 +11,7 @@ use sodalis_ledger::GetEntries;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{CallError, Client};
 use sodalis_protocol::GroupId::{A, B, C};
-use sodalis_protocol::member_api::{Submit, UploadShard};
+use sodalis_protocol::member_api::{Submit, UploadShards};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_submitter::{Submission, SubmissionState};
@@ -40,13 +40,8 @@ fn upload_shard(
 ) -> Result<(), CallError> {
     let (client, peer) =
         (&stepped.get_extra_member().uploader.client, &stepped.list_peers(group)[0]);
-    let request = UploadShard {
-        epoch: submission.header.epoch,
-        configuration_hash: submission.header.configuration_hash,
-        shard,
-        descriptor: submission.descriptors[shard].clone(),
-        roster_generation: 0,
-    };
+    let request =
+        UploadShards::for_shard(&submission.header, shard, submission.descriptors[shard].clone());
     stepped.retry_call(|| client.call_with_attachments(peer, &request, blobs.clone(), TIMEOUT))?;
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
 use sodalis_protocol::ledger::EpochResult;
-use sodalis_protocol::member_api::{GetGroupStatus, UploadShard};
+use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_submitter::Submission;
 
@@ -172,18 +172,15 @@ fn gateways_upload_the_same_sizes_and_never_early_whatever_their_traffic() {
 
         let mut delays = BTreeMap::<(Epoch, _), i64>::new();
         for received in group.take_received_messages() {
-            let Some(UploadShard { epoch, shard, .. }) = received.decode_request() else {
-                continue;
-            };
-            let lengths: Vec<_> =
-                received.message.attachments.iter().map(|blob| blob.len()).collect();
-            sizes
-                .entry((received.sender.clone(), shard))
-                .or_default()
-                .insert((received.message.body.len(), lengths));
-            let close_millis = cluster.consortium.get_close_millis(epoch);
-            let delay = received.unix_millis as i64 - close_millis as i64;
-            delays.entry((epoch, received.sender)).or_insert(delay);
+            for (epoch, shard, blobs) in received.list_shards() {
+                let lengths: Vec<_> = blobs.iter().map(|blob| blob.len()).collect();
+                let head_length = sodalis_protocol::rpc::encode_value(&shard).len();
+                let key = (received.sender.clone(), shard.index);
+                sizes.entry(key).or_default().insert((head_length, lengths));
+                let close_millis = cluster.consortium.get_close_millis(epoch);
+                let delay = received.unix_millis as i64 - close_millis as i64;
+                delays.entry((epoch, received.sender.clone())).or_insert(delay);
+            }
         }
         delays.retain(|(epoch, _), _| *epoch >= first_epoch);
         let mut delays = Vec::from_iter(delays.into_values());

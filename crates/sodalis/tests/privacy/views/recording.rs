@@ -5,7 +5,6 @@ use std::fs;
 
 use bytes::Bytes;
 use sodalis_mpc::MessageKind;
-use sodalis_protocol::member_api::UploadShard;
 use sodalis_protocol::{Digest, Epoch, GroupSet, Party};
 use sodalis_sketch::{Layout, open_component};
 
@@ -28,7 +27,7 @@ impl ReceivedView {
     pub fn add_epoch(&mut self, epoch: Epoch, layout: &Layout, messages: &[ReceivedMessage]) {
         let mut shape = BTreeMap::new();
         for received @ ReceivedMessage { sender, method, message, .. } in messages {
-            let mut position = format!("{sender}: {method}");
+            let position = format!("{sender}: {method}");
             let deliveries = received.list_deliveries();
             for (delivery, payload) in
                 deliveries.iter().filter(|(it, _)| it.session_id.shard_id.epoch == epoch)
@@ -46,18 +45,21 @@ impl ReceivedView {
             if !deliveries.is_empty() {
                 continue;
             }
-            if let Some(upload) = received.decode_request::<UploadShard>() {
-                // The gateway of m01 uploads late, at times that follow the wall clock.
-                if upload.epoch != epoch || sender.to_string() == "member m01" {
-                    continue;
-                }
-                position += &format!(" {}", upload.shard);
-                let id = Digest::hash_value("id", &upload.descriptor);
+            let shards = received.list_shards();
+            // The gateway of m01 uploads late, at times that follow the wall clock.
+            for (_, shard, blobs) in
+                shards.iter().filter(|it| it.0 == epoch && sender.to_string() != "member m01")
+            {
+                let id = Digest::hash_value("id", &shard.descriptor);
                 if self.request_ids.insert((sender.clone(), id)) {
-                    self.add_components(sender, layout, upload.shard, &message.attachments);
+                    self.add_components(sender, layout, shard.index, blobs);
                 }
+                shape.insert(
+                    format!("{position} {}", shard.index),
+                    blobs.iter().map(Bytes::len).collect(),
+                );
             }
-            if !message.attachments.is_empty() {
+            if shards.is_empty() && !message.attachments.is_empty() {
                 shape.insert(position, message.attachments.iter().map(Bytes::len).collect());
             }
         }
