@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sodalis_net::CallError;
 use sodalis_protocol::epoch::{Roster, RosterNode};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// Returns how many copies survive the loss of as many nodes as the group's majority does: 2 with
 /// three voters, and 3 with five.
@@ -22,8 +22,20 @@ pub fn count_durable_copies(roster: &Roster) -> usize {
 pub async fn write_copies<F: Future<Output = Result<(), CallError>>>(
     ranking: Vec<&RosterNode>,
     copy_count: usize,
+    hedge_delay: Duration,
+    write_copy: impl Fn(RosterNode) -> F,
+) -> Result<(), CallError> {
+    write_copies_under_load(ranking, copy_count, hedge_delay, write_copy, || None).await
+}
+
+/// Like [`write_copies`]. `hedge_delay` also restarts at the time that `find_busy_time` returns, when
+/// other transfers last made progress on the same links.
+pub async fn write_copies_under_load<F: Future<Output = Result<(), CallError>>>(
+    ranking: Vec<&RosterNode>,
+    copy_count: usize,
     mut hedge_delay: Duration,
     write_copy: impl Fn(RosterNode) -> F,
+    find_busy_time: impl Fn() -> Option<Instant>,
 ) -> Result<(), CallError> {
     let copy_count = ranking.len().clamp(1, copy_count);
     // A node may have taken over a dead one's address, and must not count twice.
@@ -34,7 +46,13 @@ pub async fn write_copies<F: Future<Output = Result<(), CallError>>>(
     let mut written_count = 0;
     let mut last_error = CallError::from_unavailability("the group has no roster yet");
     while written_count < copy_count {
-        match timeout(hedge_delay, writes.next()).await {
+        let mut result = timeout(hedge_delay, writes.next()).await;
+        while result.is_err()
+            && let Some(busy_time) = find_busy_time().filter(|it| it.elapsed() < hedge_delay)
+        {
+            result = timeout_at(busy_time + hedge_delay, writes.next()).await;
+        }
+        match result {
             Ok(Some(Ok(()))) => {
                 written_count += 1;
                 continue;
@@ -53,7 +71,7 @@ pub async fn write_copies<F: Future<Output = Result<(), CallError>>>(
 #[cfg(test)]
 mod tests {
     use sodalis_protocol::testing::create_roster;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 

@@ -20,7 +20,7 @@ use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Epoch, Signed, Statement};
-use sodalis_sketch::{ShardDescriptor, SplitShard};
+use sodalis_sketch::{ShardDescriptor, ShardPosition, SplitShard};
 use sodalis_submitter::{Submission, SubmissionRecord, Violation};
 use zeroize::Zeroizing;
 
@@ -181,7 +181,7 @@ impl Outbox {
         self.disk.write_file(&get_transit_path(epoch), &parts)
     }
 
-    /// Returns `None` if the file is absent or incomplete, or does not match `header`. The groups check the blobs.
+    /// Returns `None` if the file is absent, or is damaged, as after a power loss.
     fn read_shards_in_transit(
         &self,
         header: &SubmissionHeader,
@@ -192,11 +192,19 @@ impl Outbox {
         let heads_length = u32::from_le_bytes(take_bytes(4)?[..].try_into().ok()?);
         let heads: Vec<ShardHead> = decode_value(&take_bytes(heads_length as usize)?).ok()?;
         let context = compute_share_context(consortium, header.epoch, &header.member);
+        let configuration = consortium.get_configuration(header.epoch);
+        let (layout, group_count) =
+            (configuration.create_layout(header.epoch), configuration.get_groups().len());
         let read_shard = |ShardHead { index, descriptor, blob_lengths }| {
             let blobs: Vec<_> =
                 blob_lengths.into_iter().map(&mut take_bytes).collect::<Option<_>>()?;
+            let position = ShardPosition { layout: &layout, context, shard: index, group_count };
+            let is_intact = |component: usize| {
+                descriptor.check_component(&position, component, &blobs[component]).is_ok()
+            };
             let is_valid = header.shard_ids.get(index)?.0 == descriptor.compute_id(&context, index)
-                && blobs.len() == descriptor.commitments.len();
+                && blobs.len() == group_count
+                && (0..group_count).all(is_intact);
             is_valid.then_some((index, SplitShard { descriptor, blobs }))
         };
         heads.into_iter().map(read_shard).collect()

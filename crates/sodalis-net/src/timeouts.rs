@@ -269,12 +269,6 @@ pub const STALLED_EVALUATION_DELAY_PER_MEMBER: Duration = from_millis(12);
 /// A third node gets a copy of a shard if the second has not confirmed its own after this long. With
 /// [`STALLED_SEAL_DELAY`], it must end before the default seal deadline of 3 s.
 pub const SHARE_COPY_HEDGE_DELAY: Duration = from_millis(1_000);
-/// Returns that delay for a standby copy. The gateways' many connections leave it little of its
-/// recipient's link until their uploads end, and a third copy would then only add load.
-pub const fn compute_standby_hedge_delay(member_count: usize) -> Duration {
-    SHARE_COPY_HEDGE_DELAY.saturating_add(compute_load_allowance(member_count).saturating_mul(3))
-}
-assert_increasing!(compute_standby_hedge_delay(usize::MAX / 2), COPY_TIMEOUT);
 /// A standby copy that no certificate needs waits for the other copies, until none of them has
 /// completed for this long.
 pub const COPY_DEFERRAL_TIMEOUT: Duration = from_millis(100);

@@ -154,36 +154,30 @@ fn loss_of_one_of_four_groups_delays_only_the_first_epoch() {
 }
 
 /// The uploads fill the links for seconds, which must neither demote a node nor start further triples.
-/// At half of the sizing guide's rate, they end 4 s after the seal deadline, so members may be left out.
+/// At half of the sizing guide's rate, they end 4 s after the seal deadline, and no member is left out.
 #[test]
 #[ignore = "extended: 400 members with the default layout take minutes"]
 fn healthy_epoch_of_400_members_is_not_taken_for_a_fault() {
-    [(2_000.0, 5_000, true), (1_000.0, 9_000, false)].into_par_iter().for_each(
-        |(link_rate, limit_ms, is_complete)| {
-            let report = run_simulation(0, async |world| {
-                world.set_groups(GroupSet::FOUR);
-                let shape = ClusterShape { member_count: 400, ..SHAPE };
-                let options =
-                    ClusterOptions { layout_size: LayoutSize::Full, has_collectors: false };
-                let cluster = Cluster::start_with_capacity(&world, shape, options);
-                for machine in world.list_machines() {
-                    machine.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
-                }
-                let [latency] = measure_latencies(&cluster, &format!("{link_rate} Mbit/s")).await;
-                check_limit(latency, limit_ms);
-                assert!(
-                    world.list_machines().iter().all(|it| it.is_ready()),
-                    "link_rate={link_rate}"
-                );
-                let view = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_liveness();
-                assert!(view.own_report.delays.is_empty(), "link_rate={link_rate}");
-                let epoch = TestConsortium::FIRST_EPOCH;
-                cluster.check_promises(epoch + u64::from(!is_complete)..epoch + 1).await;
-                cluster.check_progress(epoch..epoch + 1, 1);
-            });
-            assert_eq!(report.violations, [""; 0], "link_rate={link_rate}");
-        },
-    );
+    [(2_000.0, 5_000), (1_000.0, 9_000)].into_par_iter().for_each(|(link_rate, limit_ms)| {
+        let report = run_simulation(0, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape { member_count: 400, ..SHAPE };
+            let options = ClusterOptions { layout_size: LayoutSize::Full, has_collectors: false };
+            let cluster = Cluster::start_with_capacity(&world, shape, options);
+            for machine in world.list_machines() {
+                machine.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
+            }
+            let [latency] = measure_latencies(&cluster, &format!("{link_rate} Mbit/s")).await;
+            check_limit(latency, limit_ms);
+            assert!(world.list_machines().iter().all(|it| it.is_ready()), "link_rate={link_rate}");
+            let view = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_liveness();
+            assert!(view.own_report.delays.is_empty(), "link_rate={link_rate}");
+            let epoch = TestConsortium::FIRST_EPOCH;
+            cluster.check_promises(epoch..epoch + 1).await;
+            cluster.check_progress(epoch..epoch + 1, 1);
+        });
+        assert_eq!(report.violations, [""; 0], "link_rate={link_rate}");
+    });
 }
 
 #[test]

@@ -66,6 +66,26 @@ fn stall_of_one_connection_to_each_of_two_groups_leaves_out_no_member() {
     });
 }
 
+/// The nodes' links need 3 to 6 s for all uploads, and the seal deadline is 3 s.
+#[test]
+fn uploads_that_outlast_the_seal_deadline_leave_out_no_member() {
+    let list_violations = |link_rate: f64| {
+        let report = run_simulation(0, async |world| {
+            let shape = ClusterShape { member_count: 30, ..ClusterShape::SMALLEST };
+            let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
+            let cluster = Cluster::start_with_capacity(&world, shape, options);
+            for node in GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group]) {
+                node.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
+            }
+            let epoch = TestConsortium::FIRST_EPOCH;
+            cluster.check_promises(epoch..epoch + 1).await;
+        });
+        report.violations.into_iter().map(move |it| format!("link_rate={link_rate}: {it}"))
+    };
+    let violations = [70.0, 85.0, 100.0, 115.0].into_par_iter().flat_map_iter(list_violations);
+    assert_eq!(violations.collect::<Vec<_>>(), [""; 0]);
+}
+
 /// A leader's short restart changes no roster, so only a report of its missing shards gets them sent again.
 #[test]
 fn restart_of_each_leader_during_the_uploads_leaves_out_no_member() {

@@ -67,7 +67,7 @@ pub fn start_ingest(
         stages: stages.clone(),
         milestones: Milestones::start_task(context, tasks),
         copy_priority: CopyPriority::default(),
-        forwards: BatchQueue::new(ShardForwarder(context.clone())),
+        forwards: BatchQueue::new(ShardForwarder::new(context.clone())),
         checks: BatchQueue::new(CheckSender(context.clone())),
         records: BatchQueue::new(RecordProposer(context.clone())),
         acceptances: Mutex::default(),

@@ -1,16 +1,18 @@
 //! Receives shards from gateways, and passes them between the nodes of a group.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::COPY_TIMEOUT;
 use sodalis_net::{CallError, Caller};
 use sodalis_protocol::member_api::{UploadShards, UploadedShard, split_attachments};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Name, Party};
+use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
 use super::Ingest;
@@ -20,6 +22,9 @@ use crate::store::{CheckedShard, Origin, ShardMetadata};
 
 /// The least weight of a shard in a [`ForwardShards`], which bounds the number of its attachments.
 const MIN_FORWARDED_SHARD_BYTES: usize = 4 << 10;
+/// The bytes in flight to one node. Concurrent calls share their connection, so without a limit a
+/// backlog would make all of them finish, or time out, together.
+const FORWARD_WINDOW_BYTES: usize = 6 << 20;
 
 /// Passes shards to their standby, or to their evaluator if a gateway sent them under an outdated
 /// roster. The attachments are their components, in order.
@@ -35,7 +40,17 @@ impl Rpc for ForwardShards {
     type Response = BatchResults<()>;
 }
 
-pub struct ShardForwarder(pub Arc<NodeContext>);
+pub struct ShardForwarder {
+    context: Arc<NodeContext>,
+    /// By address, the bytes that may still be sent before a response.
+    windows: Mutex<BTreeMap<String, Arc<Semaphore>>>,
+}
+
+impl ShardForwarder {
+    pub fn new(context: Arc<NodeContext>) -> Self {
+        Self { context, windows: Mutex::default() }
+    }
+}
 
 impl BatchHandler for ShardForwarder {
     /// The node's address, and the epoch, because the recipient frees a message only as a whole.
@@ -51,7 +66,7 @@ impl BatchHandler for ShardForwarder {
     }
 
     fn wait_for_tick(&self) -> BoxFuture<'_, ()> {
-        Box::pin(self.0.wait_for_batch_tick())
+        Box::pin(self.context.wait_for_batch_tick())
     }
 
     async fn handle_batch(
@@ -59,11 +74,17 @@ impl BatchHandler for ShardForwarder {
         (address, _): &Self::Key,
         shards: Vec<Arc<CheckedShard>>,
     ) -> Result<BatchResults<()>, CallError> {
+        let create_window = || Arc::new(Semaphore::new(FORWARD_WINDOW_BYTES));
+        let window =
+            self.windows.lock().entry(address.clone()).or_insert_with(create_window).clone();
+        let byte_count =
+            shards.iter().map(Self::get_weight).sum::<usize>().min(FORWARD_WINDOW_BYTES);
+        let _permit = window.acquire_many(byte_count as u32).await;
         let blobs = shards.iter().flat_map(|shard| shard.shares.blobs.iter().cloned()).collect();
         let request =
             ForwardShards { shards: shards.iter().map(|it| it.metadata.clone()).collect() };
-        let peer = create_peer(self.0.group, address);
-        Ok(self.0.client.call_with_attachments(&peer, &request, blobs, COPY_TIMEOUT).await?.0)
+        let peer = create_peer(self.context.group, address);
+        Ok(self.context.client.call_with_attachments(&peer, &request, blobs, COPY_TIMEOUT).await?.0)
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use sodalis_net::CallError;
-use sodalis_net::timeouts::compute_standby_hedge_delay;
+use sodalis_net::timeouts::SHARE_COPY_HEDGE_DELAY;
 use sodalis_protocol::Digest;
 use sodalis_protocol::epoch::{GroupState, RosterNode};
 use tokio::task::JoinHandle;
@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use super::Ingest;
 use super::checks::ShardCheck;
 use super::copy_priority::is_copy_deferrable;
-use crate::replication::write_copies;
+use crate::replication::write_copies_under_load;
 use crate::store::{CheckedShard, EpochShares, SubmittedShard};
 
 /// The node that has a shard's copy, unless none is needed.
@@ -102,17 +102,20 @@ impl Ingest {
         shard: &Arc<CheckedShard>,
     ) -> CopyResult {
         let (context, epoch) = (&self.context, shard.metadata.epoch);
-        let holder = Mutex::new(None);
+        let (holder, shares) = (Mutex::new(None), self.store.get_epoch_shares(epoch));
         let send_copy = async |node: RosterNode| {
             self.forwards.submit_item((node.address.clone(), epoch), shard.clone()).await?;
             context.speed.delivered_bytes.add_blobs(&shard.shares.blobs);
+            shares.record_transfer();
             *holder.lock() = Some(node);
             Ok(())
         };
-        let shares = self.store.get_epoch_shares(epoch);
-        let hedge_delay = compute_standby_hedge_delay(shares.get_member_count());
         let component = shard.metadata.descriptor.explicit_component;
-        let copy = write_copies(candidates.iter().collect(), 1, hedge_delay, &send_copy);
+        // While the uploads fill the links, a third copy would only delay the second.
+        let find_busy_time = || Some(shares.get_last_transfer_time());
+        let ranking = candidates.iter().collect();
+        let copy =
+            write_copies_under_load(ranking, 1, SHARE_COPY_HEDGE_DELAY, &send_copy, find_busy_time);
         let is_deferrable = is_copy_deferrable(shares.groups, context.group, component);
         self.copy_priority.run_copy(is_deferrable, copy).await?;
         Ok(holder.into_inner())

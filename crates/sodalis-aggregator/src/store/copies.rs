@@ -48,7 +48,7 @@ pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
             let timing = context.get_consortium().get_configuration(shares.epoch).timing;
             STALLED_EVALUATION_DELAY + delay.min(Duration::from_millis(timing.vote_deadline_ms / 3))
         });
-        let stall_time = shares.get_last_arrival_time() + delay;
+        let stall_time = shares.get_last_transfer_time() + delay;
         if stall_time <= Instant::now() {
             return;
         }

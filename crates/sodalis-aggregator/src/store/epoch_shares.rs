@@ -31,7 +31,7 @@ pub struct EpochShares {
     arrivals: Vec<watch::Sender<Vec<Arc<CheckedShard>>>>,
     /// For the last roster of this node's group.
     rankings: Mutex<Option<Arc<ShardRankings>>>,
-    last_arrival_time: Mutex<Instant>,
+    last_transfer_time: Mutex<Instant>,
     creation_time: Instant,
     /// Cancelled once the store has dropped the epoch, so that every other holder does too.
     pub deletion: CancellationToken,
@@ -82,7 +82,7 @@ impl EpochShares {
             members: names.map(|name| (name.clone(), watch::Sender::default())).collect(),
             arrivals: (0..layout.get_shard_count()).map(|_| watch::Sender::default()).collect(),
             rankings: Mutex::default(),
-            last_arrival_time: Mutex::new(Instant::now()),
+            last_transfer_time: Mutex::new(Instant::now()),
             creation_time: Instant::now(),
             deletion: CancellationToken::new(),
             layout,
@@ -91,10 +91,6 @@ impl EpochShares {
 
     pub fn has_member(&self, member: &Name) -> bool {
         self.members.contains_key(member)
-    }
-
-    pub fn get_member_count(&self) -> usize {
-        self.members.len()
     }
 
     /// `group` is that of this node, and `roster` belongs to it.
@@ -134,7 +130,7 @@ impl EpochShares {
         });
         if is_new && origin != Origin::Committed {
             self.arrivals[index].send_modify(|arrivals| arrivals.push(shard.clone()));
-            *self.last_arrival_time.lock() = Instant::now();
+            self.record_transfer();
         }
         result
     }
@@ -188,9 +184,13 @@ impl EpochShares {
         self.arrivals[shard].borrow().len()
     }
 
-    /// Returns when a gateway's shard last arrived.
-    pub fn get_last_arrival_time(&self) -> Instant {
-        *self.last_arrival_time.lock()
+    pub fn record_transfer(&self) {
+        *self.last_transfer_time.lock() = Instant::now();
+    }
+
+    /// Returns when an upload or a standby copy last arrived, or a standby confirmed a copy.
+    pub fn get_last_transfer_time(&self) -> Instant {
+        *self.last_transfer_time.lock()
     }
 
     pub fn get_age(&self) -> Duration {

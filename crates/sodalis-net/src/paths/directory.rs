@@ -14,6 +14,13 @@ use crate::{Peer, RateLimiter};
 const FAILED_SEARCHES_PER_SECOND: f64 = 0.4;
 const FAILED_SEARCH_BURST_COUNT: f64 = 3.0;
 
+/// The budget of calls to forwarders, for all searches of a process together. Those of a search that
+/// finds a tunnel are refunded.
+const FORWARDER_CALLS_PER_SECOND: f64 = 4.0;
+/// Its burst lets the searches for all nodes of one group start at once.
+const FORWARDER_CALLS_PER_NODE: usize = 2;
+const MIN_FORWARDER_CALL_BURST_COUNT: usize = 40;
+
 /// A node from its group's roster or configured endpoints.
 #[derive(Clone, Debug)]
 pub struct NodeAddress {
@@ -32,6 +39,7 @@ pub struct Directory {
     /// When a direct probe of each peer last stalled or failed.
     stall_times: BTreeMap<Peer, Instant>,
     search_budgets: BTreeMap<Party, RateLimiter>,
+    forwarder_call_budget: Option<RateLimiter>,
     /// The tunnels in use.
     tunnels: BTreeMap<Peer, Route>,
     /// The gateways that call the nodes at the same time.
@@ -81,6 +89,23 @@ impl Directory {
         (self.search_budgets.entry(target.party.clone())).or_insert_with(|| {
             RateLimiter::new(FAILED_SEARCHES_PER_SECOND, FAILED_SEARCH_BURST_COUNT)
         })
+    }
+
+    pub fn get_forwarder_call_budget(&mut self) -> &mut RateLimiter {
+        self.forwarder_call_budget
+            .get_or_insert_with(|| RateLimiter::new(FORWARDER_CALLS_PER_SECOND, 0.0))
+    }
+
+    /// Returns whether a search may call a forwarder. One that `is_repeated` leaves half of the burst
+    /// to the paths that fail next.
+    pub fn charge_forwarder_call(&mut self, is_repeated: bool) -> bool {
+        let node_count: usize = self.nodes.iter_values().map(BTreeMap::len).sum();
+        let burst_count = MIN_FORWARDER_CALL_BURST_COUNT.max(FORWARDER_CALLS_PER_NODE * node_count);
+        let limit = if is_repeated { burst_count / 2 } else { burst_count };
+        let (budget, now) = (self.get_forwarder_call_budget(), Instant::now());
+        let is_allowed = budget.get_outstanding_amount(now) < limit as f64;
+        budget.charge_amount(is_allowed.into(), now);
+        is_allowed
     }
 
     pub fn record_tunnel(&mut self, peer: &Peer, route: Option<&Route>) {

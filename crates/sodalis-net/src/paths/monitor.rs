@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -334,18 +334,23 @@ impl Path {
     async fn open_tunnel(&self, search: Search<'_>) -> Option<Route> {
         let (peer, fast_probe_count) = (&self.direct.peer, search.get_fast_probe_count());
         let is_reachable_from_other_group = AtomicBool::new(false);
+        let call_count = AtomicU32::new(0);
         let check_forwarder = async |forwarder: Route| {
             let request =
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
-            let probe_target = || self.links.send_on_route(&forwarder, request.clone());
+            let probe_target = async || {
+                self.directory.lock().charge_forwarder_call(search.is_repeated()).then_some(())?;
+                call_count.fetch_add(1, Relaxed);
+                self.links.send_on_route(&forwarder, request.clone()).await.ok()
+            };
             let start_time = Instant::now();
-            probe_target().await.ok()?;
+            probe_target().await?;
             is_reachable_from_other_group.fetch_or(forwarder.peer.party != peer.party, Relaxed);
             // A tunnel costs four handshakes, which would worsen an overload of any of its nodes.
             if !matches!(search, Search::Replacement(_))
                 && start_time.elapsed() > STALLED_PROBE_DURATION
             {
-                timeout(STALLED_PROBE_DURATION, probe_target()).await.ok()?.ok()?;
+                timeout(STALLED_PROBE_DURATION, probe_target()).await.ok()??;
             }
             Some(forwarder)
         };
@@ -379,7 +384,6 @@ impl Path {
         if search.allows_chains() {
             forwarders.extend(self.directory.lock().select_tunnelled_forwarders(peer, random));
         }
-        let has_forwarder = !forwarders.is_empty();
         let last_forwarder = (forwarders.iter().map(|(first, _)| first.peer.clone()))
             .find(|it| it.party == peer.party && search == Search::Outage(SearchAttempt::First));
         let open_chain = async {
@@ -401,8 +405,12 @@ impl Path {
         };
         let duration = TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32;
         let tunnel = timeout(duration, first_tunnel).await.ok().flatten();
-        if search.is_repeated() && (tunnel.is_some() || !has_forwarder) {
-            self.directory.lock().get_search_budget(peer).refund_amount(1.0);
+        let (mut directory, call_count) = (self.directory.lock(), call_count.load(Relaxed));
+        if search.is_repeated() && (tunnel.is_some() || call_count == 0) {
+            directory.get_search_budget(peer).refund_amount(1.0);
+        }
+        if tunnel.is_some() {
+            directory.get_forwarder_call_budget().refund_amount(call_count.into());
         }
         tunnel
     }

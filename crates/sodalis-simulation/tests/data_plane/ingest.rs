@@ -9,7 +9,7 @@ use sodalis_aggregator::peer_api::ForwardShards;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::A;
 use sodalis_protocol::acceptance::AcceptanceCertificate;
-use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShards};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShards, UploadedShard};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
 use sodalis_protocol::testing::TestConsortium;
@@ -120,6 +120,38 @@ fn invalid_shards_are_refused() {
             let result = upload_blobs(&cluster, "m01", "a1", &early, blobs).await;
             assert_error_contains(result, "not open yet");
             assert_error_contains(submit_header(&cluster, "m01", &early.header).await, "not open");
+        }
+    });
+}
+
+#[test]
+fn upload_of_several_shards_is_kept_only_if_all_are_valid_and_distinct() {
+    run_cluster_test(0, 3, async |cluster| {
+        let submission = cluster.create_submission(0, EPOCH);
+        let upload = async |indices: &[usize], blob_indices: &[usize]| {
+            let describe_shard = |&index: &usize| UploadedShard {
+                index,
+                descriptor: submission.descriptors[index].clone(),
+            };
+            let request = UploadShards {
+                shards: indices.iter().map(describe_shard).collect(),
+                ..UploadShards::for_shard(&submission.header, 0, Default::default())
+            };
+            let blobs = blob_indices.iter().flat_map(|&it| submission.components[it][..2].to_vec());
+            cluster.call_machine("m01", "a1", &request, blobs.collect()).await.map(|it| it.0)
+        };
+        assert_error_contains(upload(&[], &[]).await, "of 0 shards");
+        assert_error_contains(upload(&[], &[0]).await, "of 0 shards");
+        assert_error_contains(upload(&[0, 1, 2], &[0, 1]).await, "4 attachments");
+        assert_error_contains(upload(&[0, 0], &[0, 0]).await, "shard 0 is repeated");
+        assert_error_contains(upload(&[0, 1], &[0, 0]).await, "commitment");
+        sleep(Duration::from_millis(1_300)).await;
+        assert_eq!(cluster.read_metric("a1", "shares_stored_submissions"), "0");
+        let evaluators = [0, 1, 2].map(|shard| cluster.rank_nodes(A, shard).remove(0));
+        // The second call repeats shards that the node has.
+        for count in [2, 3] {
+            let holders = upload(&[0, 1, 2][..count], &[0, 1, 2][..count]).await.unwrap();
+            assert!(holders.iter().map(|name| name.as_str()).eq(&evaluators[..count]));
         }
     });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sodalis_protocol::{Loss, LossCause, Party};
 use sodalis_simulation::world::run_simulation;
-use sodalis_submitter::Inclusion;
+use sodalis_submitter::{Inclusion, SubmissionState};
 use tokio::time::sleep;
 
 use crate::fixture::{Behavior, FIRST_EPOCH, Fixture};
@@ -67,6 +67,32 @@ fn shares_of_a_prompt_upload_never_reach_the_disk() {
         fixture.sleep_until(FIRST_EPOCH, 3200).await;
         assert!(!fixture.has_outbox_file(FIRST_EPOCH, "header"));
     });
+}
+
+/// The header leaves after 250 ms, and all shares are stored 500 ms later.
+#[test]
+fn gateway_that_crashes_just_after_its_header_resends_the_shards_that_did_not_arrive() {
+    for crash_millis in [300, 450, 700] {
+        run_simulation(0, async |world| {
+            let fixture = Fixture::start_servers(&world, |_| {});
+            let machine = fixture.get_machine("m01");
+            fixture.sleep_until(FIRST_EPOCH, 0).await;
+            let addresses = ["a2", "b1"].map(|name| fixture.get_machine(name).address.clone());
+            machine.conditions.send_modify(|it| it.stalled_bulk_addresses = addresses.into());
+            fixture.sleep_until(FIRST_EPOCH, crash_millis).await;
+            assert_eq!(fixture.list_uploads(FIRST_EPOCH).len(), 1, "only group c has all shards");
+            machine.kill_process();
+            sleep(Duration::from_millis(50)).await;
+            machine.conditions.send_modify(|it| it.stalled_bulk_addresses.clear());
+            machine.start_process();
+            fixture.sleep_until(FIRST_EPOCH, 1500).await;
+            let record = fixture.get_record(FIRST_EPOCH).await;
+            assert_eq!(record.get_state(), SubmissionState::Acknowledged, "{crash_millis} ms");
+            fixture.finalize_epoch(Some(record.submission_id)).await;
+            fixture.sleep_until(FIRST_EPOCH, 2000).await;
+            assert!(!fixture.has_outbox_file(FIRST_EPOCH, "transit"));
+        });
+    }
 }
 
 #[test]

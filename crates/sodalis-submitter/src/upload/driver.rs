@@ -18,7 +18,7 @@ use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement, Triple};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::state::{Action, GroupUpload};
 use super::{UploadProgress, Uploader};
@@ -26,6 +26,9 @@ use super::{UploadProgress, Uploader};
 /// Keeps a faulty group that answers every poll at once from occupying this gateway.
 const MAX_POLLS_PER_SECOND: f64 = 5.0;
 const POLL_BURST_COUNT: f64 = 10.0;
+/// For all overdue uploads to one group together, so that an outage of several epochs adds no polls.
+const MAX_OVERDUE_POLLS_PER_SECOND: f64 = 2.0;
+const OVERDUE_POLL_BURST_COUNT: f64 = 4.0;
 const FAILURE_COUNT_FOR_WARNING: u32 = 3;
 
 /// What the gateway hands to an upload.
@@ -274,22 +277,38 @@ impl UploadDriver {
     /// Returns how long a node may hold a poll, and when the poll times out.
     ///
     /// A larger consortium is polled less often, so a group's poll rate is bounded. So is a group that
-    /// has the certificate, or is past its seal deadline. A timeout moves the header to a node that
+    /// has done its part, or is past its seal deadline. A timeout moves the header to a node that
     /// repeats its checks, which is urgent only before the `Accept`.
     fn compute_poll_times(&self, response_timeout: Duration) -> (Duration, Duration) {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
         let overdue_duration = self.header_time.elapsed().saturating_sub(self.get_seal_deadline());
         let is_certified = self.progress.borrow().certified_groups.contains(&self.group);
-        let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified)))
+        let awaits_others =
+            self.certificate.is_none() && (self.has_acceptance() || !self.sends_shares);
+        let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified || awaits_others)))
             .max(self.get_poll_duration())
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
         let allowance = compute_load_allowance(member_count) * u32::from(self.has_acceptance());
         (wait_duration, wait_duration + response_timeout + allowance)
     }
 
+    /// Returns when the budget allows a poll that is due at `time`, whatever its cause.
+    fn charge_poll(&mut self, time: Instant) -> Instant {
+        if time < self.header_time + self.get_seal_deadline() || self.get_seal_deadline().is_zero()
+        {
+            return self.poll_limiter.charge_amount(1.0, Instant::now()).unwrap_or(time).max(time);
+        }
+        let create_budget =
+            || RateLimiter::new(MAX_OVERDUE_POLLS_PER_SECOND, OVERDUE_POLL_BURST_COUNT);
+        let mut budgets = self.uploader.overdue_poll_budgets.lock();
+        let budget = budgets.entry(self.group).or_insert_with(create_budget);
+        budget.charge_amount(1.0, Instant::now()).unwrap_or(time).max(time)
+    }
+
     fn start_call(&mut self, action: &Action) -> BoxFuture<'static, CallResult> {
-        let (Action::SendShards { address, delay, .. } | Action::SendHeader { address, delay, .. }) =
-            action;
+        let (Action::SendShards { ref address, delay, .. }
+        | Action::SendHeader { ref address, delay, .. }) = *action;
+        let mut start_time = Instant::now() + delay;
         let peer = Peer { party: Party::Group(self.group), address: address.clone() };
         let (client, roster_generation) =
             (self.uploader.client.clone(), self.state.get_roster().generation);
@@ -320,7 +339,8 @@ impl UploadDriver {
                 let (wait_duration, timeout) = self.compute_poll_times(response_timeout);
                 let is_urgent = self.state.has_waiting_shards();
                 let wait_millis = if is_urgent { 0 } else { wait_duration.as_millis() as u64 };
-                self.poll_end_time = Instant::now() + *delay + Duration::from_millis(wait_millis);
+                start_time = self.charge_poll(start_time);
+                self.poll_end_time = start_time + Duration::from_millis(wait_millis);
                 let request = Submit {
                     header,
                     certificate: self.certificate.clone(),
@@ -335,7 +355,11 @@ impl UploadDriver {
                 .boxed()
             }
         };
-        if delay.is_zero() { call } else { sleep(*delay).then(|()| call).boxed() }
+        if start_time <= Instant::now() {
+            call
+        } else {
+            sleep_until(start_time).then(|()| call).boxed()
+        }
     }
 
     /// Returns the outcome of the upload, once it has one.
@@ -347,7 +371,7 @@ impl UploadDriver {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
             Ok(SubmitResponse::Pending { missing_shards, roster, acceptance, is_certified }) => {
-                let has_news = acceptance.is_some() && !self.has_acceptance() || roster.is_some();
+                let is_new_acceptance = acceptance.is_some() && !self.has_acceptance();
                 if let Some(acceptance) = acceptance {
                     let consortium = &self.uploader.consortium;
                     self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
@@ -356,17 +380,11 @@ impl UploadDriver {
                 if is_certified {
                     self.record_certification();
                 }
-                let now = Instant::now();
-                let mut next_time = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now);
-                // A faulty group must not speed up the polls by answering at once.
-                if !has_news {
-                    next_time = next_time.max(self.poll_end_time);
-                }
-                // The certificate normally follows the acceptance, and then replaces this poll.
-                if self.has_acceptance() && self.certificate.is_none() && roster.is_none() {
-                    next_time = next_time.max(self.poll_end_time);
-                }
-                let delay = next_time - now;
+                // A faulty group must not speed up the polls by answering at once. The certificate
+                // normally follows an acceptance, and then replaces the next poll.
+                let is_urgent = roster.is_some() || self.certificate.is_some() && is_new_acceptance;
+                let delay =
+                    if is_urgent { Duration::ZERO } else { self.poll_end_time - Instant::now() };
                 roster.into_iter().for_each(|new| self.uploader.set_roster(self.group, new));
                 // The gateway's status polls may have brought a newer one.
                 let roster = Some(self.uploader.rosters.lock()[self.group].clone());

@@ -9,12 +9,13 @@ mod driver;
 mod progress;
 mod state;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use sodalis_net::{Client, Peer};
+use sodalis_net::{Client, Peer, RateLimiter};
 use sodalis_protocol::epoch::Roster;
 use sodalis_protocol::member_api::{Submit, UploadShards};
 use sodalis_protocol::rpc::Rpc;
@@ -49,6 +50,8 @@ pub struct Uploader {
     pub consortium: Arc<Consortium>,
     /// The roster that each group reported last. Without one, shards wait for the header's poll.
     rosters: Arc<Mutex<PerGroup<Arc<Roster>>>>,
+    /// For each group, the polls of all uploads that are past their seal deadline.
+    overdue_poll_budgets: Arc<Mutex<BTreeMap<GroupId, RateLimiter>>>,
     spare: Arc<Mutex<Option<GroupId>>>,
     unreachable_groups: watch::Sender<GroupSet>,
 }
@@ -93,6 +96,7 @@ impl Uploader {
             client,
             consortium,
             rosters: Arc::default(),
+            overdue_poll_budgets: Arc::default(),
             spare: Arc::default(),
             unreachable_groups: watch::Sender::default(),
         }
