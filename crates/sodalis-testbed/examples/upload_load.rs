@@ -13,9 +13,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use rayon::prelude::*;
 use sodalis_host::{get_unix_millis, parse_file};
-use sodalis_ledger::read_keyring;
+use sodalis_ledger::{GetEntries, read_keyring};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Client, Peer, raise_descriptor_limit};
+use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
 use sodalis_sketch::{Report, build_sketch};
@@ -24,6 +25,8 @@ use tokio::time::sleep;
 
 const FIRST_SLOT: Duration = Duration::from_millis(150);
 const MBIT_PER_SECOND: Option<NonZeroU32> = NonZeroU32::new(360);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+const ENTRY_WAIT_MILLIS: u64 = 15_000;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
@@ -43,6 +46,9 @@ struct Arguments {
     processes: usize,
     #[arg(long, default_value_t = 0)]
     process_index: usize,
+    /// Also polls each group for its status and for the entry, as a gateway does.
+    #[arg(long)]
+    follow_results: bool,
     /// As in a gateway's `[submission]` table.
     #[arg(long, default_value_t = DEFAULT_NODE_MBIT_PER_SECOND)]
     node_mbit_per_second: NonZeroU32,
@@ -51,6 +57,41 @@ struct Arguments {
 async fn sleep_until_millis(unix_millis: u64) {
     if let Some(millis @ 1..) = unix_millis.checked_sub(get_unix_millis()) {
         sleep(Duration::from_millis(millis)).await;
+    }
+}
+
+/// Returns the entry of `epoch`, from the node of `group` at `node_index`.
+async fn poll_entry(
+    uploader: &Uploader,
+    group: GroupId,
+    node_index: usize,
+    epoch: Epoch,
+) -> anyhow::Result<Entry> {
+    let (client, party) = (&uploader.client, Party::Group(group));
+    let address = uploader.consortium.list_endpoints(group, epoch).remove(0);
+    let endpoint = Peer { party: party.clone(), address };
+    let nodes = client.call_rpc(&endpoint, &GetGroupStatus, STATUS_TIMEOUT).await?.roster.nodes;
+    let peer = Peer { party, address: nodes[node_index % nodes.len()].address.clone() };
+    let poll_status = async {
+        sleep_until_millis(uploader.consortium.get_close_millis(epoch)).await;
+        loop {
+            let _ = client.call_rpc(&peer, &GetGroupStatus, STATUS_TIMEOUT).await;
+            sleep(STATUS_INTERVAL).await;
+        }
+    };
+    let wait_for_entry = async {
+        let request = GetEntries { first_epoch: epoch, wait_millis: ENTRY_WAIT_MILLIS };
+        let timeout = Duration::from_millis(ENTRY_WAIT_MILLIS) + STATUS_TIMEOUT;
+        loop {
+            let batch = client.call_rpc(&peer, &request, timeout).await?;
+            if let Some((entry, _)) = batch.entries.into_iter().next() {
+                return Ok(entry);
+            }
+        }
+    };
+    tokio::select! {
+        entry = wait_for_entry => entry,
+        never = poll_status => never,
     }
 }
 
@@ -98,6 +139,7 @@ async fn main() -> anyhow::Result<()> {
         groups,
         process_index,
         processes,
+        follow_results,
         node_mbit_per_second,
     } = Arguments::parse();
     raise_descriptor_limit()?;
@@ -121,15 +163,28 @@ async fn main() -> anyhow::Result<()> {
             Submission::from_sketch(&consortium, keyring, name, epoch, &sketch)
         });
         let submissions = submissions.collect::<Result<Vec<_>, _>>()?;
-        let uploads = gateways.iter().zip(submissions).map(|((.., uploader), submission)| {
+        let (_, _, first_uploader) = &gateways[0];
+        let first_entry = poll_entry(first_uploader, GroupId::A, 0, epoch);
+        let uploads = gateways.iter().zip(submissions).enumerate();
+        let uploads = uploads.map(|(index, ((.., uploader), submission))| {
+            for group in groups.into_iter().filter(|_| follow_results) {
+                let uploader = uploader.clone();
+                tokio::spawn(
+                    async move { poll_entry(&uploader, group, index, epoch).await.is_ok() },
+                );
+            }
             let uploader = uploader.clone();
             tokio::spawn(async move {
                 run_upload(&uploader, submission, &groups, node_mbit_per_second).await
             })
         });
-        let receipt_count: usize = join_all(uploads).await.into_iter().flatten().sum();
+        let (receipt_counts, entry) = tokio::join!(join_all(uploads), first_entry);
+        let receipt_count: usize = receipt_counts.into_iter().flatten().sum();
+        let contributor_count = entry?.outcome.get_manifest().map_or(0, |it| it.contributors.len());
         let millis = get_unix_millis() - consortium.get_close_millis(epoch);
-        println!("epoch {epoch}: {receipt_count} receipts, {millis} ms after the close");
+        println!(
+            "epoch {epoch}: {contributor_count} contributors, {receipt_count} receipts, {millis} ms after the close"
+        );
     }
     Ok(())
 }

@@ -22,8 +22,8 @@ use crate::store::{CheckedShard, Origin, ShardMetadata};
 
 /// The least weight of a shard in a [`ForwardShards`], which bounds the number of its attachments.
 const MIN_FORWARDED_SHARD_BYTES: usize = 4 << 10;
-/// The bytes in flight to one node. Concurrent calls share their connection, so without a limit a
-/// backlog would make all of them finish, or time out, together.
+/// The bytes in flight to one node. Without a limit, the calls of a backlog would time out in their
+/// connection's queue, and be sent again.
 const FORWARD_WINDOW_BYTES: usize = 6 << 20;
 
 /// Passes shards to their standby, or to their evaluator if a gateway sent them under an outdated
