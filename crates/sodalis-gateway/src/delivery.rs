@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
+use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_protocol::submission::Receipt;
 use sodalis_protocol::{Epoch, LossCause, Signed};
 use sodalis_sketch::SplitShard;
@@ -31,8 +32,8 @@ const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const FINAL_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// All shares are stored only if their upload takes longer, from its header on. They would be nine
-/// tenths of a healthy epoch's disk writes; see `journal/outbox-writes.md`.
-const SHARE_WRITE_DELAY: Duration = Duration::from_millis(500);
+/// tenths of a healthy epoch's disk writes; see `journal/outbox-writes.md`. A large consortium waits longer.
+const SHARE_WRITE_DELAY: Duration = Duration::from_millis(700);
 
 /// Polling it drives an upload. It may be polled after its end.
 pub(super) type ReceiptStream = BoxStream<'static, Signed<Receipt>>;
@@ -135,7 +136,9 @@ impl Gateway {
         };
         let share_storage = async move {
             let delivery = progress.wait_for(UploadProgress::is_delivered);
-            if timeout(SHARE_WRITE_DELAY, delivery).await.is_err() && is_resumable {
+            let member_count = self.get_consortium().get_configuration(epoch).members.len();
+            let delay = SHARE_WRITE_DELAY + compute_load_allowance(member_count);
+            if timeout(delay, delivery).await.is_err() && is_resumable {
                 self.store_shares(submission).await;
             }
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use sodalis_net::time::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS, TimeReport};
+use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::liveness::{GroupReport, Turn, find_second_highest, find_silent_groups};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
@@ -163,7 +164,9 @@ impl Gateway {
             .find(|&poll_millis| last_millis < poll_millis)
             .unwrap_or(timing.get_close_millis(epoch));
         let idle_wait = async {
-            sleep(poll_interval).await;
+            // The nodes of a large consortium would spend the evaluation on these polls.
+            let member_count = self.get_consortium().get_configuration(epoch).members.len();
+            sleep(poll_interval + compute_load_allowance(member_count)).await;
             let reading = self.clock.take_reading(self.host.get_unix_millis());
             let is_accurate = reading.accuracy == ClockAccuracy::Accurate;
             if is_accurate && self.ledger.get_head().next_epoch == epoch {

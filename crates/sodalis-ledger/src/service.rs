@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{BODY_WAIT_DURATION, MAX_ENTRY_POLL_DURATION};
 use sodalis_net::{CallError, Caller, Client, Peer, Router};
+use sodalis_protocol::config::MAX_PROPOSAL_BYTES;
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, Party};
@@ -52,6 +53,8 @@ impl Rpc for GetEntries {
     const METHOD: &'static str = "ledger.get_entries.v1";
     const ACCESS: Access = Access::Consortium;
     const LANE: Lane = Lane::LongPoll;
+    /// A full batch, whose last entry records a version.
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = MAX_PROPOSAL_BYTES + (2 << 20);
     const MAX_FOREIGN_ATTACHMENT_BYTES: usize = MAX_ATTACHED_BYTES;
     type Response = EntryBatch;
 }

@@ -59,8 +59,8 @@ impl Default for ServerLimits {
                 max_frames_per_second: 4000,
                 max_bytes_per_second: 32 << 20,
             },
-            // The three lanes of 1,000 gateways and of the largest groups, all starting at once.
-            max_handshakes: 6000,
+            // The three lanes of 5,000 gateways and of the largest groups, all starting at once.
+            max_handshakes: 18_000,
         }
     }
 }

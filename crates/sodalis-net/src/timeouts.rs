@@ -217,6 +217,12 @@ pub const MIN_POLL_RESPONSE_TIMEOUT: Duration = from_millis(200);
 pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
 /// A gateway also uploads to the spare if the third acceptance is missing this long after the second.
 pub const SPARE_UPLOAD_DELAY: Duration = from_millis(500);
+/// Returns that delay for a consortium in which the groups' backlogs of uploads differ by more. It
+/// leaves time for that upload before the groups stop waiting, 2 s after the seal deadline.
+pub const fn compute_spare_upload_delay(member_count: usize) -> Duration {
+    let millis = compute_load_allowance(member_count).as_millis() as u64;
+    SPARE_UPLOAD_DELAY.saturating_add(from_millis(if millis < 700 { millis } else { 700 }))
+}
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.
 pub const CATCH_UP_TIMEOUT: Duration = from_millis(2_000);
 /// Returns the interval at which a node forwards shards, checks headers and proposes their records.

@@ -66,7 +66,7 @@ fn stall_of_one_connection_to_each_of_two_groups_leaves_out_no_member() {
     });
 }
 
-/// The nodes' links need 3 to 6 s for all uploads, and the seal deadline is 3 s.
+/// The nodes' links need 4 to 8 s for all uploads, and the seal deadline is 3 s.
 #[test]
 fn uploads_that_outlast_the_seal_deadline_leave_out_no_member() {
     let list_violations = |link_rate: f64| {
@@ -82,7 +82,7 @@ fn uploads_that_outlast_the_seal_deadline_leave_out_no_member() {
         });
         report.violations.into_iter().map(move |it| format!("link_rate={link_rate}: {it}"))
     };
-    let violations = [70.0, 85.0, 100.0, 115.0].into_par_iter().flat_map_iter(list_violations);
+    let violations = [85.0, 100.0, 115.0, 150.0].into_par_iter().flat_map_iter(list_violations);
     assert_eq!(violations.collect::<Vec<_>>(), [""; 0]);
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
 use sodalis_net::{Client, Peer, Router};
-use sodalis_protocol::config::SignedConfiguration;
+use sodalis_protocol::config::{MAX_PROPOSAL_BYTES, SignedConfiguration};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Consortium, Digest, GroupId, GroupSet, Party, PerGroup};
 use tokio::sync::watch;
@@ -30,6 +30,8 @@ impl Rpc for GetNextVersions {
     const METHOD: &'static str = "consortium.get_next_versions.v2";
     const ACCESS: Access = Access::Consortium;
     const LANE: Lane = Lane::LongPoll;
+    /// A version, with the entry that records it.
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = MAX_PROPOSAL_BYTES + (2 << 20);
     type Response = Vec<SignedConfiguration>;
 }
 

@@ -13,8 +13,8 @@ use crate::{Digest, Epoch};
 
 /// A full pool evicts its oldest proposal.
 pub const MAX_PROPOSAL_COUNT: usize = 8;
-/// The limit of a proposal's binary encoding. A member with two authorities takes about 1.2 kB.
-pub const MAX_PROPOSAL_BYTES: usize = 2 << 20;
+/// The limit of a proposal's binary encoding. A member takes about 0.6 kB for each of its authorities.
+pub const MAX_PROPOSAL_BYTES: usize = 4 << 20;
 
 /// Proposals with one parent, oldest first. Cloning it is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

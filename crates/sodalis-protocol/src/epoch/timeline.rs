@@ -56,7 +56,7 @@ pub struct GetTimeline;
 impl Rpc for GetTimeline {
     const METHOD: &'static str = "group.timeline.v1";
     const ACCESS: Access = Access::Consortium;
-    const MAX_FOREIGN_RESPONSE_BYTES: usize = 256 << 10;
+    const MAX_FOREIGN_RESPONSE_BYTES: usize = 1 << 20;
     type Response = Option<Timeline>;
 }
 

@@ -69,7 +69,7 @@ fn shares_of_a_prompt_upload_never_reach_the_disk() {
     });
 }
 
-/// The header leaves after 250 ms, and all shares are stored 500 ms later.
+/// The header leaves after 250 ms, and all shares are stored 700 ms later.
 #[test]
 fn gateway_that_crashes_just_after_its_header_resends_the_shards_that_did_not_arrive() {
     for crash_millis in [300, 450, 700] {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sodalis_net::timeouts::SPARE_UPLOAD_DELAY;
+use sodalis_net::timeouts::compute_spare_upload_delay;
 use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
 use sodalis_protocol::{Consortium, GroupId, GroupSet, Signed};
 use tokio::time::Instant;
@@ -25,16 +25,17 @@ pub struct UploadProgress {
 
 impl UploadProgress {
     /// Adds a verified `acceptance`. Once just one more is needed, the primaries have
-    /// [`SPARE_UPLOAD_DELAY`] to supply it, so that no single primary can exclude the member.
+    /// [`compute_spare_upload_delay`] to supply it, so that no single primary can exclude the member.
     pub(super) fn add_acceptance(
         &mut self,
         acceptance: Signed<Acceptance>,
         consortium: &Consortium,
     ) {
-        let quorum = consortium.get_configuration(acceptance.epoch).get_quorums().acceptance;
+        let configuration = consortium.get_configuration(acceptance.epoch);
         self.acceptances.insert(acceptance.group, acceptance);
-        if self.acceptances.len() + 1 == quorum {
-            self.schedule_spare_upload(Instant::now() + SPARE_UPLOAD_DELAY);
+        if self.acceptances.len() + 1 == configuration.get_quorums().acceptance {
+            let delay = compute_spare_upload_delay(configuration.members.len());
+            self.schedule_spare_upload(Instant::now() + delay);
         }
         if self.certificate.is_none() {
             self.certificate =

@@ -139,6 +139,16 @@ impl Report {
             / self.count_epochs()
     }
 
+    /// Returns a counter per epoch, for the group in which it is highest. The spare lowers the mean.
+    fn compute_max_group_usage(&self, get_counter: fn(&Usage) -> f64) -> f64 {
+        let mut sums = BTreeMap::<_, f64>::new();
+        for process in self.list_processes(Role::Aggregator) {
+            *sums.entry(&process.party).or_default() +=
+                process.usage.as_ref().map_or(0.0, get_counter);
+        }
+        sums.into_values().fold(0.0, f64::max) / self.count_epochs()
+    }
+
     fn write_epochs(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
@@ -225,6 +235,16 @@ impl Report {
             ("late_sketches", 0, totals().map(|usage| usage.late_sketch_count).sum()),
             ("records_per_second", 0, received_count / traffic_seconds),
             ("aggregator_cpu_seconds_per_group_epoch", 3, get_cpu_seconds(Role::Aggregator)),
+            (
+                "busiest_group_cpu_seconds_per_epoch",
+                3,
+                self.compute_max_group_usage(|usage| usage.cpu_seconds),
+            ),
+            (
+                "busiest_group_received_bytes_per_epoch",
+                0,
+                self.compute_max_group_usage(|usage| usage.received_bytes),
+            ),
             ("gateway_cpu_seconds_per_member_epoch", 3, get_cpu_seconds(Role::Gateway)),
             (
                 "upload_bytes_per_member_epoch",

@@ -36,12 +36,15 @@ impl Usage {
         let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
         let ticks: f64 = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<_, _>>()?;
         let metrics = fetch_text(agent, http_addr, "/metrics")?;
+        // The file is absent from kernels without I/O accounting.
+        let io = read_file("io").unwrap_or_default();
         Ok(Self {
             cpu_seconds: ticks / TICKS_PER_SECOND,
             sent_bytes: sum_values(&metrics, "sodalis_network_sent_bytes_total"),
             received_bytes: sum_values(&metrics, "sodalis_network_received_bytes_total"),
-            // The file is absent from kernels without I/O accounting.
-            written_bytes: sum_values(&read_file("io").unwrap_or_default(), "write_bytes:"),
+            // The kernel cancels the writes of a file that is deleted before it reaches the disk.
+            written_bytes: sum_values(&io, "write_bytes:")
+                - sum_values(&io, "cancelled_write_bytes:"),
             record_count: sum_values(&metrics, "sodalis_collector_records_total"),
             dropped_datagram_count: sum_values(&metrics, "sodalis_collector_kernel_drops_total"),
             late_sketch_count: sum_values(&metrics, "sodalis_gateway_late_sketches_total"),
