@@ -3,7 +3,7 @@
 ## Problem
 
 Until 0.3.0, every result needed all three groups. With one stopped, every epoch failed, and a stop at the wrong instant
-[stalled the ledger](bug-ledger-stall.md). A fourth group helps only if any three can decide. Then the write-once rules of the
+[stalled the ledger](bugs/ledger-stall.md). A fourth group helps only if any three can decide. Then the write-once rules of the
 [old protocol](epoch-protocol.md) are not enough: two sets of three groups can build different manifests, and split votes can block each other for ever.
 
 The groups now run a PBFT-style protocol twice in each epoch. [The manual](../docs/internals/agreement.md) has its rules. It is written in the
@@ -80,6 +80,7 @@ took a gateway to 390% of its calls, and a roster could name 256 voters, each of
 
 - **Receipts while one group is down** were lost, because receipts followed the decided manifest. They are back, under [a rule of their own](../docs/internals/agreement.md#the-manifest).
   The seal alone would not justify one: a faulty group could help a member to certify two submissions, collect three receipts for one, and seal the other.
+  `model_check/receipts.rs` finds that case if the acceptance is left out of the rule, and a second one if the seal is.
 - **Two groups that restart before a manifest fail that epoch, even with intact disks.** This stays. Release 0.3.0 published such an epoch if it included every member that might have been acknowledged.
   But two groups with old disks may have forgotten a smaller manifest, whose result a faulty third group has seen, and the difference would expose a member. The model check finds that second manifest
   when the fence is removed. Nothing on a disk shows that it is current, and the only other witness is the group that may be faulty. The epochs that close within 3 s after the restart now fail too, which covers the error of the clocks.

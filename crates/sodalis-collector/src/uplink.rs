@@ -11,13 +11,15 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_host::Host;
+use sodalis_ledger::{VersionStore, extend_history};
 use sodalis_net::time::{TimeEstimator, TimeReport, TimeRole};
 use sodalis_net::timeouts::{
     COLLECTOR_HEARTBEAT_INTERVAL, COLLECTOR_TIMEOUT, COUNT_DELIVERY_TIMEOUT, COUNT_FRAME_INTERVAL,
     COUNT_PRIORITY_DURATION,
 };
 use sodalis_net::{CallError, Client, Peer};
-use sodalis_protocol::rpc::{Rpc, encode_value};
+use sodalis_protocol::release::Release;
+use sodalis_protocol::rpc::{Rpc, encode_message};
 use sodalis_protocol::{Epoch, LossCause, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, sleep};
@@ -31,7 +33,7 @@ use crate::intake::{
 };
 use crate::progress::{ListenerWatermarks, Progress};
 use crate::saved_file::SavedFile;
-use crate::{ClockAccuracy, LinkSettings, LocalTime, VersionFollower};
+use crate::{ClockAccuracy, LinkSettings, LocalTime};
 
 const MAX_QUEUE_BYTES: usize = 256 << 20;
 /// Counts are subsampled so that they arrive within this time after their close.
@@ -245,7 +247,7 @@ impl Uplink {
             clock: TimeEstimator::new(TimeRole::Collector, host.get_unix_millis()),
             gateway_accuracy: ClockAccuracy::Unsynchronized,
             traffic: TrafficTotals::default(),
-            health: CollectorHealth::default(),
+            health: CollectorHealth { release: Some(Release::get_own()), ..Default::default() },
             failure: Some("the gateway has not answered yet".into()),
             heartbeat_time: Instant::now(),
             last_outage_epoch: None,
@@ -287,22 +289,24 @@ impl Uplink {
         }
     }
 
-    /// Passes the configuration versions that `gateway` has accepted to `follower`.
+    /// Passes the configuration versions that `gateway` has accepted to `store`.
     pub async fn fetch_versions(
         &self,
         client: &Client,
         gateway: &Peer,
-        follower: &VersionFollower,
+        store: &VersionStore,
     ) -> Infallible {
+        let history = store.get_history();
+        let get_version = || history.borrow().get_latest().version;
         loop {
-            self.wait_for_gateway(|it| it.configuration_version > follower.get_version()).await;
-            let request = GetVersions { known_version: follower.get_version() };
-            if let Err(error) =
-                follower.append_versions(&fetch_response(client, gateway, &request).await)
+            self.wait_for_gateway(|it| it.configuration_version > get_version()).await;
+            let request = GetVersions { known_version: get_version() };
+            let versions = fetch_response(client, gateway, &request).await;
+            if let Err(error) = extend_history(&history, |known| known.create_extension(&versions))
             {
-                tracing::warn!("refusing the gateway's configuration: {error:#}");
+                tracing::warn!("refusing the gateway's configuration: {error}");
             }
-            if follower.get_version() == request.known_version {
+            if get_version() == request.known_version {
                 sleep(COUNT_DELIVERY_TIMEOUT).await;
             }
         }
@@ -435,7 +439,7 @@ impl Uplink {
                     let traffic = std::mem::take(&mut self.state.lock().traffic);
                     let push =
                         PushCounts { gateway_incarnation, batches, progress, traffic, health };
-                    sender.start_message(&encode_value(&push));
+                    sender.start_message(&encode_message(&push));
                 }
             }
             let epoch = self.state.lock().find_past_epoch(0).unwrap_or_default();

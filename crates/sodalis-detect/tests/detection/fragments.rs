@@ -146,3 +146,25 @@ fn flood_without_a_sampled_first_fragment_looks_reflected() {
     records.retain(|record| record.is_later_fragment);
     assert_eq!(list_vectors(records), [Vector::Fragment]);
 }
+
+/// A documented limit: it leaves the records of `few_new_tunnels_that_fragment_are_not_listed`.
+#[test]
+fn fragmented_flood_of_a_single_flow_looks_like_a_tunnel() {
+    for vector in [Vector::Udp, Vector::Gre, Vector::AckRst] {
+        for rate in DATAGRAM_RATES {
+            assert_eq!(list_vectors(create_flows(vector, 1, 40_000, rate)), [], "rate={rate}");
+        }
+    }
+}
+
+#[test]
+fn flood_from_one_low_source_port_is_direct() {
+    assert_eq!(list_vectors(create_flows(Vector::Udp, 3, 5000, 40_000)), [Vector::Udp]);
+}
+
+#[test]
+fn unfragmented_reflector_on_an_unlisted_port_is_not_direct() {
+    let mut records = create_flows(Vector::Udp, 3, 3283, 400_000);
+    records.retain(|record| !record.is_later_fragment);
+    assert_ne!(list_vectors(records), [Vector::Udp], "the reflector is blocked");
+}

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use sodalis_net::paths::{Links, PROBE_PADDING_LENGTH, PathSelector, Route};
 use sodalis_net::timeouts::{CONNECT_TIMEOUT, CONNECTION_SILENCE_TIMEOUT, SILENCE_CHECK_INTERVAL};
 use sodalis_net::{CallError, ConnectionFailure, Message, Peer, Request, Transport};
-use sodalis_protocol::rpc::{Lane, decode_value, encode_value};
+use sodalis_protocol::rpc::{Lane, decode_message, encode_message};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Duration, Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -18,7 +18,6 @@ use tracing::Instrument;
 
 use super::message_size::compute_message_size;
 use super::transmission::{Departure, Failure, Hops};
-use super::withholding::find_delay;
 use super::{Conditions, Machine, Process};
 
 /// A collector's frames count when they are issued. Those that wait for a connection leave together,
@@ -47,9 +46,9 @@ pub fn alter_body<T: Serialize + DeserializeOwned>(
     message: &mut Message,
     alter: impl FnOnce(&mut T),
 ) {
-    let mut value = decode_value(&message.body).expect("the body has the type of its method");
+    let mut value = decode_message(&message.body).expect("the body has the type of its method");
     alter(&mut value);
-    message.body = encode_value(&value).into();
+    message.body = encode_message(&value).into();
 }
 
 #[async_trait::async_trait]
@@ -377,4 +376,12 @@ async fn wait_for_outcome<T>(work: impl Future<Output = Result<T, Failure>>) -> 
         tokio::time::sleep(CONNECTION_SILENCE_TIMEOUT).await;
     }
     result.ok()
+}
+
+/// Returns the delay of a call if `client` or `server` withholds it.
+fn find_delay(client: &Machine, server: &Machine, method: &str) -> Option<Duration> {
+    let mut machines = [client, server].into_iter().enumerate();
+    let (index, withholding) =
+        machines.find_map(|(index, it)| Some((index, it.conditions.borrow().withholding?)))?;
+    withholding.find_delay([&client.identity.party, &server.identity.party], index, method)
 }

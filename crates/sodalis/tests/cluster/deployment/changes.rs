@@ -13,6 +13,7 @@ const SIGN: &str = "Sign a proposal";
 const SIGN_OFFLINE: &str = "Sign offline";
 const ADD_MEMBER: &str = "Add a member";
 const REPLACE_OPERATOR: &str = "Replace the operator";
+const ADD_GROUP: &str = "Add a fourth group";
 const ROTATE: &str = "Rotate a key";
 const APPROVE: (&str, usize) = ("Approve a new operator", 0);
 
@@ -105,7 +106,6 @@ impl Deployment {
                 .map(|it| it.as_str())
                 .eq(&self.members)
         );
-        self.install_history("m6");
         self.start_gateway("m6");
     }
 
@@ -145,28 +145,47 @@ impl Deployment {
 
     pub(super) fn remove_group(&mut self) {
         let proposal = self.propose_version("Remove a group", &[]);
-        self.sign_proposal(&proposal, &[1, 2]);
+        self.sign_proposal(&proposal, &[1, 3]);
         self.wait_for_record(&proposal);
     }
 
     pub(super) fn add_group(&mut self) {
+        let proposal = self.sign_fourth_group();
+        self.admit_operator(ADD_GROUP, self.operators[3], &proposal);
+    }
+
+    /// The ledger records no new operator while a retired one is trusted.
+    pub(super) fn add_group_too_early(&mut self) {
+        let running_operator = self.operators[3];
+        let proposal = self.sign_fourth_group();
+        self.operators[3] = running_operator;
+        self.wait_for_status("it is fully signed");
+        // The groups collect each other's signatures every 2 s.
+        self.wait_for_all_members(self.get_current_epoch() + 5);
+        let status = self.wait_for_status("it is fully signed");
+        assert!(!status.contains(&format!("version {} is pending", proposal.version)), "{status}");
+    }
+
+    fn sign_fourth_group(&mut self) -> Proposal {
         self.operators[3] = Operator { directory: "fifth", group: "d", machine_base: 50 };
-        self.admit_operator("Add a fourth group", self.operators[3], self.operators[2]);
+        self.sign_new_operator(ADD_GROUP, self.operators[3], self.operators[2])
     }
 
     pub(super) fn replace_group(&mut self) {
         self.kill_group(self.operators[2]);
         self.operators[2] = Operator { directory: "sixth", group: "c", machine_base: 60 };
-        self.admit_operator(REPLACE_OPERATOR, self.operators[2], self.operators[3]);
+        let proposal =
+            self.sign_new_operator(REPLACE_OPERATOR, self.operators[2], self.operators[3]);
+        self.admit_operator(REPLACE_OPERATOR, self.operators[2], &proposal);
     }
 
-    /// Member `m6` approves only after the ledger has recorded the version.
-    fn admit_operator(
+    /// Returns the fully signed proposal, which all members but `m6` have approved.
+    fn sign_new_operator(
         &mut self,
         heading: &'static str,
         operator: Operator,
         offline_signer: Operator,
-    ) {
+    ) -> Proposal {
         self.run_as_operator(operator, ("Create keys", 0), &[]);
         let proposal = self.propose_version(heading, &[]);
         self.sign_offline(&proposal, operator);
@@ -182,7 +201,12 @@ impl Deployment {
         }
         self.sign_proposal(&proposal, &[0, 1]);
         self.sign_offline(&proposal, offline_signer);
-        self.wait_for_record(&proposal);
+        proposal
+    }
+
+    /// Member `m6` approves only after the ledger has recorded the version.
+    fn admit_operator(&mut self, heading: &'static str, operator: Operator, proposal: &Proposal) {
+        self.wait_for_record(proposal);
         if heading == REPLACE_OPERATOR {
             self.wait_for_output(self.operators[0], (heading, 2));
         }
@@ -193,7 +217,7 @@ impl Deployment {
         };
         wait_until("m6 reports the new operator", || has_problem(self, "m6").then_some(()));
         assert!(!has_problem(self, "m2"));
-        self.guide.run_block("m6", APPROVE, &variables);
+        self.guide.run_block("m6", APPROVE, &[("FINGERPRINT", &proposal.fingerprint)]);
         wait_until("m6 has read its approval", || (!has_problem(self, "m6")).then_some(()));
         self.wait_for_status("6 of 6 members have approved");
     }

@@ -24,13 +24,8 @@ use super::{Guide, INSTALL};
 fn set_up_member() -> (Guide, String) {
     let mut guide = super::create_keys();
     let comparison = super::assemble_first_version(&mut guide);
-    guide.run_block(
-        "m1",
-        INSTALL,
-        &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())],
-    );
     let variables = [
-        ("MEMBER", "m1"),
+        ("FINGERPRINT", comparison.split_whitespace().last().unwrap()),
         ("HOST", "127.0.0.1"),
         ("ADDRESS_SPACE", "198.18.0.0/16"),
         ("UNUSED_SPACE", "198.18.128.0/17"),
@@ -144,7 +139,7 @@ fn member_installs_a_history_with_an_earlier_signing_key_of_its_own() {
 fn rotation_gives_each_process_only_the_keys_of_its_role() {
     let guide = set_up_operators();
     for (party, issue_option, expected_files) in [
-        ("a", "", "new-consortium signing-1.key signing-2.key tls.key tls.pem"),
+        ("a", "", "signing-1.key signing-2.key tls.key tls.pem"),
         ("m1", "--collector", "tls.key tls.pem"),
     ] {
         let script = format!(
@@ -253,6 +248,23 @@ async fn node_takes_up_a_renewed_certificate_once_its_authority_is_in_effect() {
         never = node.follow_changes() => match never {},
         checked = timeout(Duration::from_secs(120), check_renewals) => checked.unwrap(),
     }
+}
+
+#[tokio::test]
+async fn collector_with_an_outdated_file_asks_for_the_current_one_and_accepts_its_keys_with_it() {
+    let guide = set_up_operators();
+    let start_collector = "sodalis keys rotate --authority; rm keys/authority-1.key; \
+        sodalis keys issue edge1 --collector --output edge1/keys; \
+        timeout 60 sodalis collector --config outdated.toml";
+    let config = "gateway = '127.0.0.1:1'\nconsortium = 'consortium.toml'\n\
+        key_directory = 'edge1/keys'\ndata_directory = 'edge1/data'\n\
+        http_listen = '127.0.0.1:0'\ncollector.listen = ['127.0.0.1:0']";
+    fs::write(guide.get_path("m1/outdated.toml"), config).unwrap();
+    let error = guide.try_script("m1", start_collector, &[]).unwrap_err();
+    assert!(error.contains("consortium.toml with the gateway's file"), "{error}");
+
+    let history = watch::channel(Arc::new(record_version(&guide, "../m1/keys/public.toml"))).1;
+    TlsTransport::open_with_keys(&guide.get_path("m1/edge1/keys"), history, None).unwrap();
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
