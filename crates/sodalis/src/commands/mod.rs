@@ -15,6 +15,8 @@ mod join;
 mod keys;
 mod own_sources;
 mod recovery;
+mod reload;
+mod report;
 mod sample;
 mod status;
 mod verify;
@@ -40,10 +42,14 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Export the hosts in a member's address space that results have released
     OwnSources(own_sources::Arguments),
+    /// Write an HTML report on the trends in a gateway's results
+    Report(report::Arguments),
     /// Change or list the addresses that a gateway never blocks or reports
     Allowlist(allowlist::Arguments),
     /// Run a member's gateway
     Gateway(gateway::Arguments),
+    /// Make a running gateway read its configuration again, without a restart
+    Reload(crate::gateway_client::GatewayArguments),
     /// Generate seeded synthetic flows with ground truth
     Generate(generate::Arguments),
     /// Run a collector that sends counts to its member's gateway
@@ -93,6 +99,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Diagnose(arguments) => diagnose::run_command(arguments),
         Command::OwnSources(arguments) => own_sources::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
+        Command::Reload(arguments) => reload::run_command(arguments),
+        Command::Report(arguments) => report::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),
         Command::Keys(arguments) => keys::run_command(arguments),
