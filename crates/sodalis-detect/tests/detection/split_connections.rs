@@ -249,3 +249,15 @@ fn scan_of_login_ports_hides_no_brute_force_without_a_mark() {
         "a scan hides brute force with separate SYNs"
     );
 }
+
+#[test]
+fn brute_force_whose_records_arrive_together_is_reported_during_a_scan_of_login_ports() {
+    let create_records =
+        |flags, packet_count| (0..20).map(move |index| create_record(index, flags, packet_count));
+    let records = (0..1 << 21)
+        .map(create_scan_record)
+        .chain(create_records(SYN, 1))
+        .chain(create_records(FIN | PSH | ACK, 19));
+    let report = Member::default().run_epoch(records).report;
+    assert!(list_sources(&report).contains(&"45.1.2.0/24".into()));
+}
