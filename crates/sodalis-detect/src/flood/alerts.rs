@@ -9,8 +9,9 @@ use sodalis_sketch::{FlagSet, Vector};
 
 use super::buckets::Buckets;
 use super::classify::Purpose;
-use super::destinations::{Destination, Destinations, Surge, Surges, TrafficKey};
+use super::destinations::{Destinations, Surge, Surges};
 use super::senders::Senders;
+use super::traffic_key::{Destination, TrafficKey};
 use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::report::evidence::{FloodedDestination, MAX_LIST_LENGTH};

@@ -10,6 +10,7 @@ use serde::Serialize;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{FlagSet, Kind, Service, Vector};
 
+use crate::report::sensitivity::ScanSensitivity;
 use crate::scan::noise::RaisedZones;
 use crate::scan::row::COUNT_SCALE;
 
@@ -28,6 +29,8 @@ pub struct Evidence {
     /// The thresholds that spoofed traffic raised.
     pub noise_floors: Vec<NoiseFloor>,
     pub warnings: Vec<Warning>,
+    /// `None` until the member has received an IPv4 probe of its unused space.
+    pub scan_sensitivity: Option<ScanSensitivity>,
 }
 
 impl Evidence {

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use sodalis_aggregator::peer_api::ForwardShard;
+use sodalis_aggregator::peer_api::ForwardShards;
 use sodalis_net::CallError;
 use sodalis_protocol::GroupId::A;
 use sodalis_protocol::acceptance::AcceptanceCertificate;
-use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShards, UploadedShard};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{MAX_UPLOADS_PER_EPOCH, SubmissionHeader, Verdict};
 use sodalis_protocol::testing::TestConsortium;
@@ -27,11 +27,8 @@ async fn upload_blobs(
     submission: &Submission,
     blobs: &[Bytes],
 ) -> Result<String, CallError> {
-    let SubmissionHeader { epoch, configuration_hash, .. } = *submission.header;
-    let descriptor = submission.descriptors[0].clone();
-    let request =
-        UploadShard { epoch, configuration_hash, shard: 0, descriptor, roster_generation: 0 };
-    Ok(cluster.call_machine(caller, node, &request, blobs.to_vec()).await?.0.to_string())
+    let request = UploadShards::for_shard(&submission.header, 0, submission.descriptors[0].clone());
+    Ok(cluster.call_machine(caller, node, &request, blobs.to_vec()).await?.0[0].to_string())
 }
 
 fn create_long_poll(header: &Signed<SubmissionHeader>) -> Submit {
@@ -128,6 +125,38 @@ fn invalid_shards_are_refused() {
 }
 
 #[test]
+fn upload_of_several_shards_is_kept_only_if_all_are_valid_and_distinct() {
+    run_cluster_test(0, 3, async |cluster| {
+        let submission = cluster.create_submission(0, EPOCH);
+        let upload = async |indices: &[usize], blob_indices: &[usize]| {
+            let describe_shard = |&index: &usize| UploadedShard {
+                index,
+                descriptor: submission.descriptors[index].clone(),
+            };
+            let request = UploadShards {
+                shards: indices.iter().map(describe_shard).collect(),
+                ..UploadShards::for_shard(&submission.header, 0, Default::default())
+            };
+            let blobs = blob_indices.iter().flat_map(|&it| submission.components[it][..2].to_vec());
+            cluster.call_machine("m01", "a1", &request, blobs.collect()).await.map(|it| it.0)
+        };
+        assert_error_contains(upload(&[], &[]).await, "of 0 shards");
+        assert_error_contains(upload(&[], &[0]).await, "of 0 shards");
+        assert_error_contains(upload(&[0, 1, 2], &[0, 1]).await, "4 attachments");
+        assert_error_contains(upload(&[0, 0], &[0, 0]).await, "shard 0 is repeated");
+        assert_error_contains(upload(&[0, 1], &[0, 0]).await, "commitment");
+        sleep(Duration::from_millis(1_300)).await;
+        assert_eq!(cluster.read_metric("a1", "shares_stored_submissions"), "0");
+        let evaluators = [0, 1, 2].map(|shard| cluster.rank_nodes(A, shard).remove(0));
+        // The second call repeats shards that the node has.
+        for count in [2, 3] {
+            let holders = upload(&[0, 1, 2][..count], &[0, 1, 2][..count]).await.unwrap();
+            assert!(holders.iter().map(|name| name.as_str()).eq(&evaluators[..count]));
+        }
+    });
+}
+
+#[test]
 fn header_is_not_accepted_on_the_shards_of_another_submission() {
     run_cluster_test(0, 3, async |cluster| {
         let [submission, other] = [0, 0].map(|index| cluster.create_submission(index, EPOCH));
@@ -148,7 +177,7 @@ fn misplaced_shards_are_forwarded_up_to_the_limit_of_their_member() {
         let forward_count = Arc::new(AtomicUsize::new(0));
         let counter = forward_count.clone();
         cluster.set_interceptor(move |_, method, _| {
-            counter.fetch_add(usize::from(method == ForwardShard::METHOD), Ordering::Relaxed);
+            counter.fetch_add(usize::from(method == ForwardShards::METHOD), Ordering::Relaxed);
             Ok(())
         });
         let nodes = cluster.rank_nodes(A, 0);
