@@ -108,7 +108,12 @@ impl Evidence {
     /// Returns the evidence of the rule for slow scans, if there is any.
     pub(crate) fn select_slow_scan(self) -> Option<Self> {
         let (kinds, vectors) = (FlagSet::from_iter([Kind::SlowScan]), FlagSet::default());
-        self.kinds.contains_flag(Kind::SlowScan).then_some(Self { kinds, vectors, ..self })
+        self.kinds.contains_flag(Kind::SlowScan).then_some(Self {
+            kinds,
+            vectors,
+            has_reflected: false,
+            ..self
+        })
     }
 
     /// Returns each host of `source` with its own evidence. In a result of format version 1, which
