@@ -11,8 +11,10 @@ trap 'rm -rf --one-file-system "$root"' EXIT
 chmod 755 "$root"
 
 # shellcheck source=/dev/null
-debootstrap --variant=minbase --include=ansible-core,iproute2,man-db,python3-apt,systemd \
-    "$(. /etc/os-release && echo "$VERSION_CODENAME")" "$root" >/dev/null
+debootstrap --variant=minbase "$(. /etc/os-release && echo "$VERSION_CODENAME")" "$root" | tail -n 5
+cp /etc/hosts "$root/etc/"
+TMPDIR=/tmp DEBIAN_FRONTEND=noninteractive chroot "$root" apt-get install -qq --no-install-recommends \
+    ansible-core iproute2 man-db python3-apt systemd 2>&1 | tail -n 5
 cp -r scripts/use-package.sh docs/operating/join.md deploy/ansible "$package" "$root/root/"
 # The end of the first process of the PID namespace ends all others, and the mounts with them.
 unshare --mount --net --pid --kill-child --mount-proc="$root/proc" \

@@ -18,7 +18,9 @@ mapfile -t join_commands < <(sed '/^## Find a fault/q' join.md | sed -z 's/\\\n/
 
 run_join_command() {
     echo "== ${join_commands[$1]}"
-    eval "${join_commands[$1]/sodalis_*.deb/$(basename "$package")}"
+    local command=${join_commands[$1]/sodalis_*.deb/$(basename "$package")}
+    # No systemd runs here.
+    eval "${command/enable --now/enable}"
 }
 
 # Usage: run_as PARTY ARGUMENT...
@@ -106,7 +108,6 @@ found_consortium >/dev/null
 run_join_command 2
 run_join_command 3
 systemctl is-enabled sodalis@gateway
-# No systemd runs here.
 start_command=$(sed -n 's/%i/gateway/g;s/^ExecStart=//p' /usr/lib/systemd/system/sodalis@.service)
 runuser -u sodalis -- sh -c "exec $start_command" 2>gateway.log &
 sodalis generate --udp 127.0.0.1:2055 --records-per-second 1000 --epochs 100 >/dev/null &

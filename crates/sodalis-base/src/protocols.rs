@@ -29,7 +29,8 @@ impl Protocol {
     /// Returns the protocols that a process of `party` serves. Each caller has at most one of them.
     pub fn list_served(party: &Party) -> &'static [Self] {
         match party {
-            Party::Member(_) => &[Self::Collector],
+            // The check of certificates then refuses a node, with a cause that is not the version.
+            Party::Member(_) => &[Self::Collector, Self::Group],
             Party::Group(_) => &[Self::Group, Self::Gateway],
         }
     }
