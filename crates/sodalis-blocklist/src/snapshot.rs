@@ -36,9 +36,16 @@ pub struct BlocklistEntry {
 }
 
 impl BlocklistEntry {
+    /// Origins are interned, so their addresses are compared and their texts are not read.
+    fn has_same_content(&self, other: &Self) -> bool {
+        let strip_fields = |entry: &Self| Self { modified_second: 0, origin: None, ..*entry };
+        self.origin.map(std::ptr::from_ref) == other.origin.map(std::ptr::from_ref)
+            && strip_fields(self) == strip_fields(other)
+    }
+
     pub(crate) fn to_listing(self) -> Listing {
         let Self { prefix, first_epoch, last_epoch, evidence, .. } = self;
-        Listing { prefix, first_epoch, last_epoch, evidence }
+        Listing { prefix, first_epoch, last_epoch, held_epoch_count: 0, evidence }
     }
 }
 
@@ -122,22 +129,23 @@ impl Blocklist {
             })
             .1
         };
-        let mut create_entry = |Listing { prefix, first_epoch, last_epoch, evidence }| {
-            let action = evidence.get_action();
-            BlocklistEntry {
-                prefix,
-                action,
-                since: get_close_and_expiry(first_epoch).0,
-                expires: get_close_and_expiry(last_epoch).1,
-                first_epoch,
-                last_epoch,
-                evidence,
-                spoofable: action != Action::RateLimit,
-                reflector: action == Action::RateLimit,
-                origin: None,
-                modified_second: 0,
-            }
-        };
+        let mut create_entry =
+            |listing @ Listing { prefix, first_epoch, last_epoch, evidence, .. }| {
+                let action = evidence.get_action();
+                BlocklistEntry {
+                    prefix,
+                    action,
+                    since: get_close_and_expiry(first_epoch).0,
+                    expires: get_close_and_expiry(listing.get_expiring_epoch()).1,
+                    first_epoch,
+                    last_epoch,
+                    evidence,
+                    spoofable: action != Action::RateLimit,
+                    reflector: action == Action::RateLimit,
+                    origin: None,
+                    modified_second: 0,
+                }
+            };
         let mut entries: Vec<BlocklistEntry> =
             Vec::with_capacity(listings.size_hint().1.unwrap_or(0));
         let mut is_protected = protected.create_overlap_test();
@@ -179,10 +187,7 @@ impl Blocklist {
             join_sorted(&previous.entries, &mut self.entries, |old| old.prefix, |new| new.prefix)
         {
             match pair {
-                (Some(old), Some(new))
-                    if *old
-                        == (BlocklistEntry { modified_second: old.modified_second, ..*new }) =>
-                {
+                (Some(old), Some(new)) if old.has_same_content(new) => {
                     new.modified_second = old.modified_second;
                 }
                 (_, Some(new)) => (new.modified_second, is_modified) = (second, true),

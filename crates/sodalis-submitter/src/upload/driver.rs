@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use sodalis_net::timeouts::{
-    MAX_OVERDUE_POLL_DURATION, MAX_RETRY_DELAY, MIN_POLL_DURATION, MIN_RETRY_DELAY,
-    POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT, compute_load_allowance,
+    CATCH_UP_TIMEOUT, MAX_OVERDUE_POLL_DURATION, MAX_RETRY_DELAY, MIN_POLL_DURATION,
+    MIN_RETRY_DELAY, POLL_DURATION_PER_MEMBER, UPLOAD_TIMEOUT, compute_load_allowance,
 };
 use sodalis_net::{CallError, Peer, RateLimiter};
 use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
-use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShard};
+use sodalis_protocol::member_api::{Submit, SubmitResponse, UploadShards, UploadedShard};
 use sodalis_protocol::submission::{Receipt, SubmissionHeader, Verdict};
 use sodalis_protocol::{Epoch, GroupId, Name, Party, Signed, Statement, Triple};
 use sodalis_sketch::{Layout, SplitShard};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::state::{Action, GroupUpload};
 use super::{UploadProgress, Uploader};
@@ -26,6 +26,9 @@ use super::{UploadProgress, Uploader};
 /// Keeps a faulty group that answers every poll at once from occupying this gateway.
 const MAX_POLLS_PER_SECOND: f64 = 5.0;
 const POLL_BURST_COUNT: f64 = 10.0;
+/// For all overdue uploads to one group together, so that an outage of several epochs adds no polls.
+const MAX_OVERDUE_POLLS_PER_SECOND: f64 = 2.0;
+const OVERDUE_POLL_BURST_COUNT: f64 = 4.0;
 const FAILURE_COUNT_FOR_WARNING: u32 = 3;
 
 /// What the gateway hands to an upload.
@@ -36,8 +39,21 @@ pub enum Input {
 }
 
 enum CallResult {
-    Shard(usize, Result<Name, CallError>),
+    /// The shards of a call, and the node that has each of them.
+    Shards(Vec<usize>, Result<Vec<Name>, CallError>),
     Header(Box<Result<SubmitResponse, CallError>>),
+}
+
+/// Cancels its call once other calls have replaced it for all its shards.
+struct CallGuard {
+    call_index: usize,
+    handle: AbortHandle,
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
 }
 
 pub struct UploadDriver {
@@ -111,20 +127,25 @@ impl UploadDriver {
     ) -> Option<Signed<Receipt>> {
         let mut calls = FuturesUnordered::new();
         // By shard index. The poll has the key `None`.
-        let mut call_handles = BTreeMap::<Option<usize>, AbortHandle>::new();
+        let mut guards = BTreeMap::<Option<usize>, Arc<CallGuard>>::new();
+        let mut call_count = 0;
         let (mut new_inputs, mut has_more_inputs) = (Vec::new(), true);
         let mut progress = self.progress.subscribe();
         let mut unreachable_groups = self.uploader.unreachable_groups.subscribe();
         loop {
             self.follow_progress();
             while let Some(action) = self.state.poll_action() {
+                let call_index = call_count;
+                call_count += 1;
                 let (call, handle) = abortable(self.start_call(&action));
-                calls.push(call);
-                let key = match action {
-                    Action::SendShard { shard, .. } => Some(shard),
-                    Action::SendHeader { .. } => None,
-                };
-                call_handles.insert(key, handle).inspect(AbortHandle::abort);
+                calls.push(call.map_ok(move |result| (call_index, result)));
+                let guard = Arc::new(CallGuard { call_index, handle });
+                match action {
+                    Action::SendShards { shards, .. } => {
+                        guards.extend(shards.into_iter().map(|shard| (Some(shard), guard.clone())));
+                    }
+                    Action::SendHeader { .. } => _ = guards.insert(None, guard),
+                }
             }
             if calls.is_empty() && !has_more_inputs {
                 return None;
@@ -133,11 +154,11 @@ impl UploadDriver {
             tokio::select! {
                 biased;
                 Some(result) = calls.next() => match result {
-                    Ok(CallResult::Shard(shard, result)) => {
-                        result.as_ref().err().inspect(|error| self.log_failure(error));
-                        self.state.handle_shard_result(shard, result);
+                    Ok((call_index, CallResult::Shards(shards, result))) => {
+                        let is_current = |shard| guards[&Some(shard)].call_index == call_index;
+                        self.handle_shard_results(shards, result, is_current);
                     }
-                    Ok(CallResult::Header(result)) => {
+                    Ok((_, CallResult::Header(result))) => {
                         if let Some(receipt) = self.handle_response(*result) {
                             return receipt;
                         }
@@ -152,6 +173,36 @@ impl UploadDriver {
                 Ok(()) = unreachable_groups.changed() => {}
                 () = sleep_until(start_time.unwrap_or_else(Instant::now)), if start_time.is_some() => {}
             }
+        }
+    }
+
+    /// Ignores the shards that a later call has taken over, for which `is_current` fails.
+    fn handle_shard_results(
+        &mut self,
+        shards: Vec<usize>,
+        result: Result<Vec<Name>, CallError>,
+        is_current: impl Fn(usize) -> bool,
+    ) {
+        let result = result.and_then(|holders| match holders.len() == shards.len() {
+            true => Ok(holders),
+            false => Err(CallError::from_misbehavior("the response has another number of shards")),
+        });
+        match &result {
+            // No driver needs to wake for this change.
+            Ok(_) => {
+                _ = self.progress.send_if_modified(|progress| {
+                    for &shard in &shards {
+                        let groups = progress.shard_holders.entry(shard).or_default();
+                        *groups = groups.with(self.group);
+                    }
+                    false
+                })
+            }
+            Err(error) => self.log_failure(error),
+        }
+        for (index, shard) in shards.into_iter().enumerate().filter(|it| is_current(it.1)) {
+            let holder = result.as_ref().map(|holders| holders[index].clone());
+            self.state.handle_shard_result(shard, holder.map_err(CallError::clone));
         }
     }
 
@@ -205,7 +256,9 @@ impl UploadDriver {
         }
         if let Some(header) = new_header {
             let members = &self.uploader.consortium.get_configuration(self.epoch).members;
-            self.state.handle_header(members.range(..header.member.clone()).count());
+            // The spare has nothing to report before the certificate, which replaces this poll.
+            let delay = if self.sends_shares { Duration::ZERO } else { self.get_poll_duration() };
+            self.state.handle_header(members.range(..header.member.clone()).count(), delay);
             (self.header, self.header_time) = (Some(header), Instant::now());
         }
     }
@@ -215,42 +268,69 @@ impl UploadDriver {
         Duration::from_millis(timing.seal_deadline_ms)
     }
 
+    /// Returns how long a node may hold a poll that the seal waits for.
+    fn get_poll_duration(&self) -> Duration {
+        let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
+        (POLL_DURATION_PER_MEMBER * member_count as u32).clamp(MIN_POLL_DURATION, CATCH_UP_TIMEOUT)
+    }
+
     /// Returns how long a node may hold a poll, and when the poll times out.
     ///
     /// A larger consortium is polled less often, so a group's poll rate is bounded. So is a group that
-    /// has the certificate, or is past its seal deadline. A timeout moves the header to a node that
+    /// has done its part, or is past its seal deadline. A timeout moves the header to a node that
     /// repeats its checks, which is urgent only before the `Accept`.
     fn compute_poll_times(&self, response_timeout: Duration) -> (Duration, Duration) {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
         let overdue_duration = self.header_time.elapsed().saturating_sub(self.get_seal_deadline());
         let is_certified = self.progress.borrow().certified_groups.contains(&self.group);
-        let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified)))
-            .max(POLL_DURATION_PER_MEMBER * member_count as u32)
+        let awaits_others =
+            self.certificate.is_none() && (self.has_acceptance() || !self.sends_shares);
+        let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified || awaits_others)))
+            .max(self.get_poll_duration())
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
         let allowance = compute_load_allowance(member_count) * u32::from(self.has_acceptance());
         (wait_duration, wait_duration + response_timeout + allowance)
     }
 
+    /// Returns when the budget allows a poll that is due at `time`, whatever its cause.
+    fn charge_poll(&mut self, time: Instant) -> Instant {
+        if time < self.header_time + self.get_seal_deadline() || self.get_seal_deadline().is_zero()
+        {
+            return self.poll_limiter.charge_amount(1.0, Instant::now()).unwrap_or(time).max(time);
+        }
+        let create_budget =
+            || RateLimiter::new(MAX_OVERDUE_POLLS_PER_SECOND, OVERDUE_POLL_BURST_COUNT);
+        let mut budgets = self.uploader.overdue_poll_budgets.lock();
+        let budget = budgets.entry(self.group).or_insert_with(create_budget);
+        budget.charge_amount(1.0, Instant::now()).unwrap_or(time).max(time)
+    }
+
     fn start_call(&mut self, action: &Action) -> BoxFuture<'static, CallResult> {
-        let (Action::SendShard { address, delay, .. } | Action::SendHeader { address, delay, .. }) =
-            action;
+        let (Action::SendShards { ref address, delay, .. }
+        | Action::SendHeader { ref address, delay, .. }) = *action;
+        let mut start_time = Instant::now() + delay;
         let peer = Peer { party: Party::Group(self.group), address: address.clone() };
         let (client, roster_generation) =
             (self.uploader.client.clone(), self.state.get_roster().generation);
         let call = match *action {
-            Action::SendShard { shard, is_relayed, .. } => {
-                let request = UploadShard {
+            Action::SendShards { ref shards, is_relayed, .. } => {
+                let describe_shard = |&index: &usize| UploadedShard {
+                    index,
+                    descriptor: self.shards[&index].descriptor.clone(),
+                };
+                let request = UploadShards {
                     epoch: self.epoch,
                     configuration_hash: self.uploader.consortium.get_configuration_hash(self.epoch),
-                    shard,
-                    descriptor: self.shards[&shard].descriptor.clone(),
+                    shards: shards.iter().map(describe_shard).collect(),
                     // A node forwards a shard that was routed by an older roster.
                     roster_generation: if is_relayed { 0 } else { roster_generation },
                 };
-                let blobs = self.shards[&shard].select_shares(self.group.get_index());
+                let select_blobs = |shard| self.shards[shard].select_shares(self.group.get_index());
+                let (blobs, shards) =
+                    (shards.iter().flat_map(select_blobs).collect(), shards.clone());
                 async move {
                     let call = client.call_with_attachments(&peer, &request, blobs, UPLOAD_TIMEOUT);
-                    CallResult::Shard(shard, call.await.map(|(holder, _)| holder))
+                    CallResult::Shards(shards, call.await.map(|(holders, _)| holders))
                 }
                 .boxed()
             }
@@ -259,7 +339,8 @@ impl UploadDriver {
                 let (wait_duration, timeout) = self.compute_poll_times(response_timeout);
                 let is_urgent = self.state.has_waiting_shards();
                 let wait_millis = if is_urgent { 0 } else { wait_duration.as_millis() as u64 };
-                self.poll_end_time = Instant::now() + *delay + Duration::from_millis(wait_millis);
+                start_time = self.charge_poll(start_time);
+                self.poll_end_time = start_time + Duration::from_millis(wait_millis);
                 let request = Submit {
                     header,
                     certificate: self.certificate.clone(),
@@ -274,7 +355,11 @@ impl UploadDriver {
                 .boxed()
             }
         };
-        if delay.is_zero() { call } else { sleep(*delay).then(|()| call).boxed() }
+        if start_time <= Instant::now() {
+            call
+        } else {
+            sleep_until(start_time).then(|()| call).boxed()
+        }
     }
 
     /// Returns the outcome of the upload, once it has one.
@@ -286,7 +371,7 @@ impl UploadDriver {
             Ok(SubmitResponse::Receipt(receipt)) => Some(Some(receipt)),
             Ok(SubmitResponse::Expired) => Some(None),
             Ok(SubmitResponse::Pending { missing_shards, roster, acceptance, is_certified }) => {
-                let has_news = acceptance.is_some() && !self.has_acceptance() || roster.is_some();
+                let is_new_acceptance = acceptance.is_some() && !self.has_acceptance();
                 if let Some(acceptance) = acceptance {
                     let consortium = &self.uploader.consortium;
                     self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
@@ -295,13 +380,11 @@ impl UploadDriver {
                 if is_certified {
                     self.record_certification();
                 }
-                let now = Instant::now();
-                let mut next_time = self.poll_limiter.charge_amount(1.0, now).unwrap_or(now);
-                // A faulty group must not speed up the polls by answering at once.
-                if !has_news {
-                    next_time = next_time.max(self.poll_end_time);
-                }
-                let delay = next_time - now;
+                // A faulty group must not speed up the polls by answering at once. The certificate
+                // normally follows an acceptance, and then replaces the next poll.
+                let is_urgent = roster.is_some() || self.certificate.is_some() && is_new_acceptance;
+                let delay =
+                    if is_urgent { Duration::ZERO } else { self.poll_end_time - Instant::now() };
                 roster.into_iter().for_each(|new| self.uploader.set_roster(self.group, new));
                 // The gateway's status polls may have brought a newer one.
                 let roster = Some(self.uploader.rosters.lock()[self.group].clone());

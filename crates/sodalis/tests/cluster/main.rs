@@ -14,6 +14,7 @@ mod lifecycle;
 mod long_faults;
 mod manual;
 mod member_faults;
+mod reloads;
 mod replay;
 #[path = "../common/requirements.rs"]
 mod requirements;
@@ -24,4 +25,6 @@ mod submissions;
 mod support;
 mod thresholds;
 mod troubleshooting;
+#[path = "../common/unit_commands.rs"]
+mod unit_commands;
 mod verify;

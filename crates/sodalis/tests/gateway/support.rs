@@ -88,6 +88,7 @@ impl Transport for Disconnected {
         let status = GroupStatus {
             unix_millis: 0,
             error_millis: [0; 2],
+            is_time_confirmed: true,
             roster: Roster::default(),
             leader: None,
             head: match self.groups {
@@ -154,9 +155,23 @@ impl TestGateway {
             .get_clock()
             .is_synchronized()
             .then(|| self.gateway.get_clock().get_unix_millis());
+        let history = self.keys.consortium.clone();
         drop(self);
         change(&directory.path().join("data"));
-        Self::start_on_listener(directory, listener, settings, groups, stop_millis)
+        Self::start_on_listener(directory, listener, settings, groups, stop_millis, Some(history))
+    }
+
+    /// Replaces the `settings` in `gateway.toml`.
+    pub fn write_settings(&self, settings: &str) {
+        let address = self.listener.local_addr().unwrap();
+        let text = format!("http_listen = \"{address}\"{BASE_CONFIG}{settings}");
+        std::fs::write(self.get_path("gateway.toml"), text).unwrap();
+    }
+
+    #[track_caller]
+    pub fn reload_settings(&self, settings: &str) -> String {
+        self.write_settings(settings);
+        self.run_command("reload").unwrap()
     }
 
     pub fn wait_for_store(&self) {
@@ -176,6 +191,7 @@ impl TestGateway {
             settings,
             Groups::InStep,
             None,
+            None,
         )
     }
 
@@ -185,6 +201,7 @@ impl TestGateway {
         settings: &str,
         groups: Groups,
         stop_millis: Option<u64>,
+        history: Option<Arc<sodalis_protocol::Consortium>>,
     ) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
@@ -199,10 +216,11 @@ impl TestGateway {
             .unwrap();
         std::fs::write(&token_path, format!("{TOKEN}\n")).unwrap();
         std::fs::set_permissions(&token_path, PermissionsExt::from_mode(0o600)).unwrap();
-        let (config, keys) = (
+        let (config, mut keys) = (
             GatewayConfig::read_file(&config_path).unwrap(),
             TestConsortium::with_changes(5, |it| it.hash_version = 2),
         );
+        keys.consortium = history.unwrap_or(keys.consortium);
         let consortium = watch::Sender::new(keys.consortium.clone());
         let start = start_tasks(
             &config,
