@@ -3,6 +3,7 @@
 
 mod events;
 mod lost_events;
+mod own_flood_tasks;
 mod own_floods;
 mod own_sources;
 mod past_lists;

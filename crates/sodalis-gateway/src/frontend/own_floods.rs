@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -22,12 +21,11 @@ use sodalis_sketch::{Activity, FlagSet, Vector};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Frontend;
 use crate::clock::convert_to_timestamp;
 use crate::metrics::add_metric;
 
 /// A flood ends once the detector has not listed it for this many epochs.
-const END_EPOCH_COUNT: u64 = 2;
+pub const END_EPOCH_COUNT: u64 = 2;
 /// A result that is at most this many epochs older than a flood can show that it is shared.
 const MAX_RESULT_AGE_EPOCH_COUNT: u64 = 3;
 /// How long an announcement waits for the result of its epoch, which says whether a flood is shared.
@@ -177,6 +175,21 @@ impl OwnFloods {
         self.table.borrow().summarize_floods()
     }
 
+    pub fn add_evidence(&self, epoch: Epoch, destinations: &[FloodedDestination], timing: Timing) {
+        self.update_table(|table| table.add_evidence(epoch, destinations, timing));
+    }
+
+    /// Returns the floods as of `epoch`, and forgets those that have ended.
+    pub fn take_update(&self, epoch: Epoch, is_complete: bool) -> OwnFloodUpdate {
+        let mut update = OwnFloodUpdate { epoch, is_complete, ..OwnFloodUpdate::default() };
+        self.table.send_if_modified(|table| {
+            update.ongoing = table.list_floods(epoch);
+            update.ended = std::mem::take(&mut table.ended).into();
+            false
+        });
+        update
+    }
+
     pub fn add_result(&self, result: &EpochResult) {
         let activity = (result.status == Status::Published).then_some(&result.activity);
         self.update_table(|table| table.add_result(result.epoch, activity));
@@ -212,49 +225,6 @@ impl FloodFollower {
         let epoch = closed.expect("the frontend outlives its tasks").closed_epoch;
         let _ = timeout(RESULT_TIMEOUT, self.0.wait_for(|table| table.final_epoch >= epoch)).await;
         epoch
-    }
-}
-
-impl Frontend {
-    pub(super) async fn follow_own_floods(&self) -> Infallible {
-        let mut evidence_watch = self.intake.watch_evidence();
-        loop {
-            let (epoch, evidence) = evidence_watch.borrow_and_update().clone();
-            if let Some(epoch) = epoch {
-                let timing = self.gateway.get_consortium().get_configuration(epoch).timing;
-                let destinations = &evidence.flooded_destinations;
-                self.own_floods
-                    .update_table(|table| table.add_evidence(epoch, destinations, timing));
-            }
-            evidence_watch.changed().await.expect("the intake outlives the frontend");
-        }
-    }
-
-    pub(super) async fn store_own_floods(&self) -> Infallible {
-        let (mut follower, mut epoch) = (self.own_floods.follow_floods(), Epoch::default());
-        let mut first_epoch = None;
-        loop {
-            epoch = follower.wait_for_epoch(epoch).await;
-            // A restart loses the flood window, and an exporter may report a long flow only once in it.
-            let consortium = self.gateway.get_consortium();
-            let configuration = consortium.get_configuration(epoch);
-            let window_count = u64::from(configuration.detection.flood_window_seconds)
-                / configuration.timing.epoch_seconds;
-            let elapsed_count = epoch.0.abs_diff(first_epoch.get_or_insert(epoch).0);
-            let is_complete = elapsed_count >= window_count + END_EPOCH_COUNT;
-            // An earlier event would hide that the disk is an old one.
-            self.events.wait_until_current().await;
-            let mut update = OwnFloodUpdate { epoch, is_complete, ..OwnFloodUpdate::default() };
-            self.own_floods.table.send_if_modified(|table| {
-                update.ongoing = table.list_floods(epoch);
-                update.ended = std::mem::take(&mut table.ended).into();
-                false
-            });
-            let (store, gateway) = (self.store.clone(), self.gateway.clone());
-            let record = move || store.record_own_floods(&update, gateway.get_time());
-            let last_id = self.retry_storage_job("store the member's floods", record).await;
-            self.events.announce_last_id(last_id);
-        }
     }
 }
 

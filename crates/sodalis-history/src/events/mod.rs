@@ -19,7 +19,7 @@ use sodalis_sketch::Vector;
 
 pub use self::cursor::{EventBatch, EventCursor};
 pub use self::log::EventLog;
-pub use self::own_floods::{OwnFlood, OwnFloodUpdate};
+pub use self::own_floods::OwnFloodUpdate;
 pub(crate) use self::tracker::Tracker;
 pub(crate) use self::version2::convert_format_2;
 
@@ -62,6 +62,31 @@ pub enum Change {
     },
     OwnFloodStarted(OwnFlood),
     OwnFloodEnded(OwnFlood),
+}
+
+/// A flood of one of the member's prefixes with one vector.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwnFlood {
+    pub destination: IpNet,
+    pub vector: Vector,
+    /// The start of the first epoch that had the flood, and the close of the last.
+    pub first_seen: Timestamp,
+    pub last_seen: Timestamp,
+    /// The rates above the destination's baseline, in the last of those epochs.
+    pub packets_per_second: u64,
+    pub bits_per_second: u64,
+    pub peak_packets_per_second: u64,
+    pub peak_bits_per_second: u64,
+    /// Whether the sources look random.
+    pub spoofed: bool,
+    /// Whether several members have had this vector meanwhile. `None` without a published result.
+    pub shared: Option<bool>,
+}
+
+impl OwnFlood {
+    pub fn get_key(&self) -> (IpNet, Vector) {
+        (self.destination, self.vector)
+    }
 }
 
 /// The `type` of a [`Change`]. The names of webhooks' cursors depend on the order.

@@ -3,32 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use ipnet::IpNet;
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::Vector;
 
-use super::{Change, Tracker};
-
-/// A flood of one of the member's prefixes with one vector.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OwnFlood {
-    pub destination: IpNet,
-    pub vector: Vector,
-    /// The start of the first epoch that had the flood, and the close of the last.
-    pub first_seen: Timestamp,
-    pub last_seen: Timestamp,
-    /// The rates above the destination's baseline, in the last of those epochs.
-    pub packets_per_second: u64,
-    pub bits_per_second: u64,
-    pub peak_packets_per_second: u64,
-    pub peak_bits_per_second: u64,
-    /// Whether the sources look random.
-    pub spoofed: bool,
-    /// Whether several members have had this vector meanwhile. `None` without a published result.
-    pub shared: Option<bool>,
-}
+use super::{Change, OwnFlood, Tracker};
 
 /// The member's floods after the close of `epoch`.
 #[derive(Clone, Debug, Default)]
@@ -40,12 +18,6 @@ pub struct OwnFloodUpdate {
     /// Whether an announced flood that `ongoing` lacks has ended. A detector that has just started
     /// may not have seen it yet.
     pub is_complete: bool,
-}
-
-impl OwnFlood {
-    pub fn get_key(&self) -> (IpNet, Vector) {
-        (self.destination, self.vector)
-    }
 }
 
 impl Tracker {

@@ -13,10 +13,11 @@ use sodalis_history::EventType;
 use sodalis_protocol::Epoch;
 use tokio::time::{sleep, timeout};
 
+use super::WebhookSettings;
+use super::context::ReceiverContext;
 use super::http::HttpEndpoint;
+use super::message::send_on_thread;
 use super::sentences::{describe_flood, format_rates, join_sentences};
-use super::{HealthReporter, WebhookSettings, send_on_thread};
-use crate::Frontend;
 use crate::clock::convert_to_timestamp;
 use crate::frontend::OwnFloodSummary;
 
@@ -41,19 +42,15 @@ impl Alertmanager {
     }
 
     /// It also posts an empty list, so that a wrong `url` shows before the first flood.
-    pub async fn deliver_alerts(
-        &self,
-        frontend: &Frontend,
-        reporter: &HealthReporter<'_>,
-    ) -> Infallible {
-        let (mut follower, mut epoch) = (frontend.own_floods.follow_floods(), Epoch::default());
+    pub async fn deliver_alerts(&self, context: &ReceiverContext<'_>) -> Infallible {
+        let (mut follower, mut epoch) = (context.own_floods.follow_floods(), Epoch::default());
         // The alerts that Alertmanager may consider firing.
         let mut posted = Vec::new();
         loop {
-            let firing = self.list_alerts(frontend);
+            let firing = self.list_alerts(context);
             posted.retain(|old: &Value| firing.iter().all(|new| new["labels"] != old["labels"]));
             // Alertmanager compares this time with its wall clock. A firing alert needs none.
-            let end_time = json!(convert_to_timestamp(frontend.gateway.host.get_unix_millis()));
+            let end_time = json!(convert_to_timestamp(context.gateway.host.get_unix_millis()));
             for resolved in posted.iter_mut().filter(|alert| alert.get("endsAt").is_none()) {
                 resolved["endsAt"] = end_time.clone();
             }
@@ -61,24 +58,24 @@ impl Alertmanager {
             let (endpoint, body) = (self.endpoint.clone(), json!(posted).to_string());
             match send_on_thread(move || endpoint.post_body(body)).await {
                 Ok(()) => {
-                    reporter.record_error(None);
+                    context.record_error(None);
                     posted = firing;
                     let next_epoch = timeout(MAX_POST_INTERVAL, follower.wait_for_epoch(epoch));
                     epoch = next_epoch.await.unwrap_or(epoch);
                 }
                 Err(refusal) => {
-                    reporter.record_error(Some(refusal.cause));
+                    context.record_error(Some(refusal.cause));
                     sleep(RETRY_DELAY.max(refusal.retry_after)).await;
                 }
             }
         }
     }
 
-    fn list_alerts(&self, frontend: &Frontend) -> Vec<Value> {
+    fn list_alerts(&self, context: &ReceiverContext) -> Vec<Value> {
         let (floods, host_count) =
-            (frontend.own_floods.summarize_floods(), frontend.own_sources.count_recent());
+            (context.own_floods.summarize_floods(), context.own_sources.count_recent());
         let create_alert = |name: &str, severity: &str, annotations: Value| {
-            let member = &frontend.gateway.member;
+            let member = &context.gateway.member;
             json!({
                 "labels": { "alertname": name, "severity": severity, "member": member },
                 "annotations": annotations,

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_history::{EventCursor, EventLog};
-use sodalis_protocol::Name;
 use tokio::time::sleep;
 
+use super::WebhookSettings;
+use super::context::ReceiverContext;
 use super::http::HttpEndpoint;
+use super::message::{EventMessage, Refusal, send_on_thread};
 use super::settings::Start;
 use super::syslog::SyslogServer;
 use super::template::BodyTemplate;
-use super::{HealthReporter, Refusal, WebhookSettings, send_on_thread};
 use crate::frontend::TypeFilter;
-use crate::{Frontend, Gateway};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -34,15 +34,6 @@ pub struct EventDelivery {
 pub enum EventSink {
     Http(HttpEndpoint, Option<BodyTemplate>),
     Syslog(SyslogServer),
-}
-
-/// The events of one request.
-pub struct EventMessage {
-    pub member: Name,
-    /// Whether events before these are missing.
-    pub has_gap: bool,
-    /// In JSON.
-    pub events: Vec<String>,
 }
 
 /// Adapts the size of requests to what the receiver accepts.
@@ -80,17 +71,13 @@ impl EventDelivery {
         }
     }
 
-    pub async fn deliver_events(
-        &self,
-        frontend: &Frontend,
-        reporter: &HealthReporter<'_>,
-    ) -> Infallible {
-        let mut backoff = frontend.gateway.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        let (mut appends, mut cursor) = (frontend.events.watch_last_id(), None);
+    pub async fn deliver_events(&self, context: &ReceiverContext<'_>) -> Infallible {
+        let mut backoff = context.gateway.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let (mut appends, mut cursor) = (context.events.watch_last_id(), None);
         let mut size = RequestSize { max_bytes: MAX_REQUEST_BYTES, success_count: 0 };
         loop {
-            let result = self.deliver_next_events(frontend, reporter, &mut cursor, &mut size).await;
-            reporter.record_error(result.as_ref().err().map(|error| format!("{error:#}")));
+            let result = self.deliver_next_events(context, &mut cursor, &mut size).await;
+            context.record_error(result.as_ref().err().map(|error| format!("{error:#}")));
             match result {
                 Ok(true) => backoff.reset_delay(),
                 Ok(false) => drop(appends.changed().await),
@@ -102,12 +89,11 @@ impl EventDelivery {
     /// Sends the next events, and advances `acknowledged`. Returns `false` at the end of the log.
     async fn deliver_next_events(
         &self,
-        frontend: &Frontend,
-        reporter: &HealthReporter<'_>,
+        context: &ReceiverContext<'_>,
         acknowledged: &mut Option<EventCursor>,
         size: &mut RequestSize,
     ) -> anyhow::Result<bool> {
-        let (feed, name, start) = (&frontend.events, self.cursor_name.clone(), self.start);
+        let (feed, name, start) = (context.events, self.cursor_name.clone(), self.start);
         let first_cursor = match *acknowledged {
             Some(cursor) => cursor,
             None => feed.use_log(move |log| open_cursor(log, &name, start)).await?,
@@ -137,7 +123,7 @@ impl EventDelivery {
         if cursor == first_cursor && !has_gap {
             return Ok(false);
         }
-        self.send_events(&frontend.gateway, reporter, &events, has_gap, size).await;
+        self.send_events(context, &events, has_gap, size).await;
         *acknowledged = Some(cursor);
         let name = self.cursor_name.clone();
         feed.use_log(move |log| log.write_cursor(&name, cursor)).await.map(|()| true)
@@ -146,24 +132,26 @@ impl EventDelivery {
     /// Sends `events` in as many requests as `size` requires, and repeats each until it succeeds.
     async fn send_events(
         &self,
-        gateway: &Gateway,
-        reporter: &HealthReporter<'_>,
+        context: &ReceiverContext<'_>,
         mut events: &[String],
         mut has_gap: bool,
         size: &mut RequestSize,
     ) {
-        let mut backoff = gateway.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut backoff = context.gateway.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         while has_gap || !events.is_empty() {
             let (sent, remaining) = events.split_at(size.count_fitting(events));
-            let message =
-                EventMessage { member: gateway.member.clone(), has_gap, events: sent.to_vec() };
+            let message = EventMessage {
+                member: context.gateway.member.clone(),
+                has_gap,
+                events: sent.to_vec(),
+            };
             let sink = self.sink.clone();
             match send_on_thread(move || sink.send_message(&message)).await {
                 Ok(()) => {
                     (events, has_gap) = (remaining, false);
                     size.record_success();
                     backoff.reset_delay();
-                    reporter.record_error(None);
+                    context.record_error(None);
                 }
                 Err(Refusal { cause, may_be_too_large, retry_after }) => {
                     if may_be_too_large && sent.len() > 1 {
@@ -171,7 +159,7 @@ impl EventDelivery {
                         *size = RequestSize { max_bytes: sent_bytes / 4, success_count: 0 };
                         backoff.reset_delay();
                     }
-                    reporter.record_error(Some(cause));
+                    context.record_error(Some(cause));
                     sleep(backoff.draw_delay().max(retry_after)).await;
                 }
             }

@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use ureq::http::{StatusCode, Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
-use super::{REQUEST_TIMEOUT, Refusal, WebhookSettings};
+use super::WebhookSettings;
+use super::message::{REQUEST_TIMEOUT, Refusal};
 use crate::http::ApiToken;
 
 /// Bounds the effect of a wrong `Retry-After`.

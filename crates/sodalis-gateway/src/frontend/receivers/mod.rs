@@ -2,8 +2,10 @@
 //! event log.
 
 mod alertmanager;
+mod context;
 mod delivery;
 mod http;
+mod message;
 mod sentences;
 mod settings;
 mod syslog;
@@ -11,26 +13,23 @@ mod template;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use jiff::Timestamp;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use serde::Serialize;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
+use self::context::ReceiverContext;
+pub use self::context::WebhookHealth;
 use self::delivery::{EventDelivery, EventSink};
 use self::http::HttpEndpoint;
 use self::settings::Format;
 pub use self::settings::WebhookSettings;
 use super::Frontend;
+use crate::GatewayConfig;
 use crate::metrics::add_metric;
-use crate::{Gateway, GatewayConfig};
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Receivers {
     current: watch::Sender<Arc<[Receiver]>>,
@@ -48,49 +47,6 @@ struct Receiver {
 enum ReceiverKind {
     Events(EventDelivery),
     Alerts(alertmanager::Alertmanager),
-}
-
-#[derive(Clone, Serialize)]
-pub struct WebhookHealth {
-    /// Its position in the configuration, and its host.
-    name: String,
-    /// Why the last delivery failed.
-    error: Option<String>,
-    /// When the last delivery ended, or the receiver was found to have every event.
-    checked: Option<Timestamp>,
-}
-
-/// Publishes the outcome of one receiver's deliveries.
-struct HealthReporter<'a> {
-    gateway: &'a Gateway,
-    health: &'a Mutex<WebhookHealth>,
-    failing_gauge: Gauge,
-}
-
-/// Why a receiver did not get a message.
-#[derive(Debug)]
-struct Refusal {
-    cause: String,
-    /// Whether a message with fewer events may succeed.
-    may_be_too_large: bool,
-    retry_after: Duration,
-}
-
-impl Refusal {
-    fn from_cause(cause: impl std::fmt::Display) -> Self {
-        Self { cause: format!("{cause:#}"), may_be_too_large: false, retry_after: Duration::ZERO }
-    }
-}
-
-impl HealthReporter<'_> {
-    fn record_error(&self, error: Option<String>) {
-        let mut health = self.health.lock();
-        if error.is_some() && health.error.is_none() {
-            tracing::error!(webhook = health.name, error, "cannot deliver events; retrying");
-        }
-        self.failing_gauge.set(error.is_some().into());
-        (health.error, health.checked) = (error, Some(self.gateway.get_time()));
-    }
 }
 
 impl PreparedReceivers {
@@ -153,10 +109,18 @@ impl Frontend {
             let tasks = receivers.iter().map(async |Receiver { kind, health }| {
                 let labels = [("webhook", health.lock().name.clone())];
                 let failing_gauge = failing_gauges.get_or_create_owned(&labels);
-                let reporter = HealthReporter { gateway: &self.gateway, health, failing_gauge };
+                let Self { gateway, events, own_floods, own_sources, .. } = self;
+                let context = ReceiverContext {
+                    gateway,
+                    events,
+                    own_floods,
+                    own_sources,
+                    health,
+                    failing_gauge,
+                };
                 match kind {
-                    ReceiverKind::Events(it) => it.deliver_events(self, &reporter).await,
-                    ReceiverKind::Alerts(it) => it.deliver_alerts(self, &reporter).await,
+                    ReceiverKind::Events(it) => it.deliver_events(&context).await,
+                    ReceiverKind::Alerts(it) => it.deliver_alerts(&context).await,
                 }
             });
             let tasks = join_all(tasks);
@@ -167,13 +131,4 @@ impl Frontend {
             }
         }
     }
-}
-
-/// Runs `send` on a thread of its own, because a slow receiver must not occupy the blocking pool.
-async fn send_on_thread(
-    send: impl FnOnce() -> Result<(), Refusal> + Send + 'static,
-) -> Result<(), Refusal> {
-    let (sender, outcome) = oneshot::channel();
-    std::thread::Builder::new().spawn(move || sender.send(send())).map_err(Refusal::from_cause)?;
-    outcome.await.map_err(Refusal::from_cause)?
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use sodalis_history::EventType;
 
-use super::delivery::EventMessage;
-use super::{REQUEST_TIMEOUT, Refusal, WebhookSettings};
+use super::WebhookSettings;
+use super::message::{EventMessage, REQUEST_TIMEOUT, Refusal};
 use crate::frontend::EventHeader;
 
 const DEFAULT_PORT: u16 = 514;

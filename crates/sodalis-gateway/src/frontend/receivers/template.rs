@@ -7,7 +7,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 use sodalis_history::{Event, EventType};
 
-use super::delivery::EventMessage;
+use super::message::EventMessage;
 use super::sentences::{describe_change, join_sentences};
 
 const TEMPLATE_NAME: &str = "template";
