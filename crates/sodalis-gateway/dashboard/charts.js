@@ -15,8 +15,8 @@ const TICK_STEPS_MS = [
 const MAX_TICK_COUNT = 6;
 /** In percent of the chart's width, so that a label is not cut off. */
 const TICK_MARGIN = 4;
-/** In percent of the chart's height or width, so that no bar is invisible. */
-const MIN_BAR_SIZE = 1.5;
+/** In percent of the chart's height and width, so that nothing is invisible. */
+const [MIN_BAR_HEIGHT, MIN_SPAN_WIDTH] = [3, 0.75];
 
 /**
  * @param {string} tagName
@@ -88,7 +88,7 @@ export function createTimeChart({ title, period, bars, formatValue, lanes = [] }
   const createBar = (/** @type {Bar} */ { startMs, endMs, value, className, label, href }) => {
     const x = computeX(period, startMs);
     const width = computeX(period, endMs) - x;
-    const height = Math.max(Math.abs(computeY(value) - computeY(0)), MIN_BAR_SIZE);
+    const height = Math.max(Math.abs(computeY(value) - computeY(0)), MIN_BAR_HEIGHT);
     const y = computeY(0) - (value < 0 ? 0 : height);
     const geometry = { x: `${x + width / 10}%`, width: `${0.8 * width}%`, y: `${y}%`, height: `${height}%` };
     const shapes = [createShape("title", {}, label), createShape("rect", { class: className, ...geometry })];
@@ -97,8 +97,8 @@ export function createTimeChart({ title, period, bars, formatValue, lanes = [] }
     return href ? createShape("a", { href, tabindex: -1 }, column, ...shapes) : createShape("g", {}, ...shapes);
   };
   const createSpan = (/** @type {Period & {label: string}} */ { startMs, endMs, label }) => {
-    const x = Math.min(computeX(period, startMs), 100 - MIN_BAR_SIZE / 2);
-    const width = Math.max(computeX(period, endMs) - x, MIN_BAR_SIZE / 2);
+    const x = Math.min(computeX(period, startMs), 100 - MIN_SPAN_WIDTH);
+    const width = Math.max(computeX(period, endMs) - x, MIN_SPAN_WIDTH);
     return createShape("rect", { x: `${x}%`, width: `${width}%`, height: "100%", rx: 2 }, createShape("title", {}, label));
   };
   return createElement("div", "chart",

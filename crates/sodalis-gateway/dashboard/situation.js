@@ -45,9 +45,11 @@ function describeOwnFloods(status) {
     createElement("span", "address", flood.destination), ` ${flood.spoofed ? "spoofed " : ""}${flood.vector}, `,
     `${formatQuantity(flood.packets_per_second, "pps")}${flood.shared ? ", also at others" : ""}`));
   const [start = ""] = heaviest.map((flood) => flood.first_seen).sort();
+  // A flood is held for the flood window after its last packets.
+  const end = heaviest.map((flood) => flood.last_seen).sort().at(-1) ?? "";
   const omitted = count > lines.length ? `And ${formatCount(count - lines.length)} more. ` : "";
   return ["bad", "Flooded now", ...lines,
-    createNote(`${omitted}${formatRates(status.own_floods)} in all, since ${formatTime(start)}.`)];
+    createNote(`${omitted}${formatRates(status.own_floods)} in all. First seen ${formatTime(start)}, last seen ${formatTime(end)}.`)];
 }
 
 /**

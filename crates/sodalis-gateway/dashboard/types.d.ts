@@ -98,6 +98,7 @@ export interface OwnFlood {
   destination: string;
   vector: string;
   first_seen: string;
+  last_seen: string;
   packets_per_second: number;
   bits_per_second: number;
   spoofed: boolean;
