@@ -4,6 +4,7 @@
 //! The gateway is cut off from the groups: each test appends signed entries to its ledger
 //! and sets its time.
 
+mod api_schema;
 mod blocklist;
 mod bouncers;
 #[path = "../common/mod.rs"]
@@ -27,6 +28,7 @@ mod nftables;
 mod outputs;
 mod own_floods;
 mod own_sources;
+mod policy_model;
 mod receivers;
 #[path = "../common/requirements.rs"]
 mod requirements;
