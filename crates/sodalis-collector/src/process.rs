@@ -2,20 +2,26 @@
 
 use anyhow::{Context, ensure};
 use prometheus_client::registry::Registry;
-use sodalis_host::SystemHost;
-use sodalis_net::http::{accept_connections, create_monitoring_router};
+use sodalis_host::{SystemHost, parse_file};
+use sodalis_ledger::{VersionStore, wait_for_unsupported_version};
+use sodalis_net::http::{accept_connections, create_health_router, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 use sodalis_protocol::Party;
 
-use super::{
-    ApprovalFollower, Collector, CollectorConfig, Uplink, VersionFollower, register_health_metrics,
-};
+use super::{ApprovalFollower, Collector, CollectorConfig, Uplink, register_health_metrics};
 
 /// Runs a collector. Returns only on an error.
 pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
     let host = SystemHost::open_directory(&config.data_directory)?;
-    let versions = VersionFollower::open_on_host(host.clone(), config.consortium.clone())?;
+    let installed = parse_file(&config.consortium, str::parse)?;
+    let versions = VersionStore::open_on_host(host.clone(), installed).with_context(|| {
+        format!(
+            "cannot use {} with {}",
+            config.consortium.display(),
+            config.data_directory.display()
+        )
+    })?;
     let consortium = versions.watch_consortium();
     let transport = TlsTransport::open_with_keys(&config.key_directory, consortium, None)
         .with_context(|| {
@@ -54,17 +60,25 @@ pub async fn run_collector(config: CollectorConfig) -> anyhow::Result<()> {
         vec![(name.clone(), health)]
     });
     let health_client = Client::new(transport.clone());
-    let monitoring = create_monitoring_router(registry, move || {
+    let check_health = move || {
         health_client.check_expiry().map_err(|error| error.to_string())?;
         health_uplink.check_connection()
-    });
+    };
+    // The metrics have no access control, and hint at the member's traffic.
+    let monitoring = match config.http_listen.ip().is_loopback() {
+        true => create_monitoring_router(registry, check_health),
+        false => create_health_router(check_health),
+    };
 
     tracing::info!(%party, listen = ?collector.get_addresses(), "collector started");
-    let (client, gateway) = (Client::new(transport), Peer { party, address: config.gateway });
+    let (client, gateway) =
+        (Client::new(transport.clone()), Peer { party, address: config.gateway });
     tokio::select! {
         replaced = uplink.send_counts(&client, &gateway) => Err(replaced.into()),
+        unsupported = wait_for_unsupported_version(versions.watch_consortium(), &transport) => Err(unsupported.into()),
         never = uplink.fetch_versions(&client, &gateway, &versions) => match never {},
-        never = versions.follow_files() => match never {},
+        never = versions.follow_installed_file(&config.consortium) => match never {},
+        never = versions.store_changes() => match never {},
         never = approvals.follow_files(host, drop) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sodalis_detect::Counts;
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_value, encode_value};
+use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_message, encode_message};
 use sodalis_protocol::{Epoch, LossCause, Name};
 
 use crate::progress::{MAX_LOSS_COUNT, Progress};
@@ -20,7 +20,7 @@ const STATE_BYTES: usize = 11 * (MAX_LOSS_COUNT + 5);
 /// Delivers counts, in [`PushFrame`]s. The gateway ignores a message that it has seen, and counts
 /// that its restored window may hold, so neither a retry nor a restart counts them twice.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct PushCounts {
+pub struct PushCounts {
     /// The newest that was known before the first frame left.
     pub gateway_incarnation: Option<u64>,
     /// Counts with the epoch in which their records arrived.
@@ -77,7 +77,7 @@ pub(crate) struct Heartbeat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CollectorState {
+pub struct CollectorState {
     /// What the listeners have counted, delivered or not.
     pub progress: Progress,
     /// Why counts of the epoch before its watermark would come too late.
@@ -92,7 +92,7 @@ pub(crate) struct CollectorState {
 
 impl Heartbeat {
     pub fn new(instance: u64, expected_collectors: BTreeSet<Name>, state: &CollectorState) -> Self {
-        let encoded = encode_value(state);
+        let encoded = encode_message(state);
         let mut state = [&(encoded.len() as u16).to_le_bytes(), &encoded[..]].concat();
         state.resize(2 + STATE_BYTES, 0);
         Self { instance, expected_collectors, state: state.into() }
@@ -103,7 +103,7 @@ impl Heartbeat {
             .state
             .split_first_chunk()
             .and_then(|(length, rest)| rest.get(..usize::from(u16::from_le_bytes(*length))));
-        decode_value(encoded.unwrap_or_default())
+        decode_message(encoded.unwrap_or_default())
     }
 }
 

@@ -9,6 +9,7 @@ use jiff::Timestamp;
 use sodalis_host::read_settings_file;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, Proposal};
+use sodalis_protocol::release::Release;
 use sodalis_protocol::{Configuration, Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use sodalis_sketch::LayoutPreset;
 use toml::{Table, Value};
@@ -16,7 +17,8 @@ use toml::{Table, Value};
 use super::keys::PublicFile;
 
 /// The keys of [`Configuration`] that a settings file may set.
-const SETTINGS: [&str; 6] = [
+const SETTINGS: [&str; 7] = [
+    "feature_level",
     "min_reporters",
     "min_contributors",
     "monitored_prefix_count",
@@ -24,6 +26,9 @@ const SETTINGS: [&str; 6] = [
     "layout",
     "detection",
 ];
+
+/// Version 1 starts no sooner, so that a script can start the nodes before the first close.
+const MIN_FOUNDING_DELAY_MILLIS: u64 = 15_000;
 
 /// What a proposal changes.
 #[derive(clap::Args)]
@@ -60,8 +65,9 @@ impl Changes {
         }
         let changed = apply_settings(&changed, settings.unwrap_or_default())?;
         // No recorded version starts sooner.
-        let window_millis =
-            parent.map_or(0, |it| it.timing.get_window_length() * it.timing.get_epoch_millis());
+        let window_millis = parent.map_or(MIN_FOUNDING_DELAY_MILLIS, |it| {
+            it.timing.get_window_length() * it.timing.get_epoch_millis()
+        });
         let start_in = self.start_in.max(Duration::from_millis(window_millis));
         let start_millis = u64::try_from(Timestamp::now().checked_add(start_in)?.as_millisecond())?;
         let start_epoch = start_millis.checked_div(changed.timing.get_epoch_millis()).unwrap_or(0);
@@ -146,6 +152,15 @@ pub fn check_proposal(proposal: &Proposal, parent: Option<&Configuration>) -> an
         Some(parent) => proposal.verify_incomplete(parent)?,
         None => proposal.configuration.check_successor_of(None)?,
     }
+    // Every process would exit at the start of a level that no release implements.
+    Release::get_own().check_support(&proposal.configuration)?;
+    let (level, least_level) =
+        (proposal.configuration.feature_level, parent.map_or(1, |it| it.feature_level));
+    ensure!(
+        level >= least_level,
+        "feature_level = {level}, expected at least {least_level}, because earlier releases cannot \
+         read what a higher level has stored"
+    );
     // A party that lists a copy of another party's authority would lock that party out.
     TrustStore::new(proposal.configuration.list_authorities())
         .context("the proposal's authorities are invalid")?;
