@@ -13,7 +13,7 @@ const PERIODS = {
   "1 hour": "seconds=3600&step_seconds=60",
   "24 hours": "seconds=86400&step_seconds=900",
 };
-const MAX_LANE_COUNT = 8;
+const MAX_LANE_COUNT = 12;
 /** @type {Record<string, [text: string, className: string]>} */
 const CHANGE_NAMES = {
   source_listed: ["Listed", "published"],
@@ -66,23 +66,26 @@ function createChart({ step_seconds, intervals, floods }) {
   }).filter(({ value }) => value !== 0);
   const getLaneName = (/** @type {Timeline["floods"][number]} */ { is_own, vector }) =>
     `${is_own ? "This member" : "Several members"}: ${vector}`;
-  const ownFirst = floods.toReversed().sort((first, second) => Number(second.is_own) - Number(first.is_own));
-  const lanes = [...new Set(ownFirst.map(getLaneName))].map((name) => {
+  const ongoingFirst = floods.toReversed().sort((first, second) => Number(!second.end) - Number(!first.end));
+  const names = [...new Set(ongoingFirst.map(getLaneName))];
+  const sortedNames = names.slice(0, MAX_LANE_COUNT).sort();
+  const isOwn = (/** @type {string} */ name) => name.startsWith("This");
+  const lanes = [...sortedNames.filter(isOwn), ...sortedNames.filter((name) => !isOwn(name))].map((name) => {
     const laneFloods = floods.filter((flood) => getLaneName(flood) === name);
     const spans = laneFloods.map(({ start, end }) => ({
       startMs: Date.parse(start),
       endMs: end ? Date.parse(end) : period.endMs,
       label: `${name}, from ${formatTime(start)} ${end ? `to ${formatTime(end)}` : "until now"}`,
     }));
-    return { name, className: laneFloods[0]?.is_own ? "bad" : "warning", spans };
+    return { name, className: isOwn(name) ? "bad" : "warning", spans };
   });
   const sumCounts = (/** @type {"listed_count" | "removed_count"} */ name) =>
     formatCount(intervals.reduce((sum, interval) => sum + interval[name], 0));
   const title = "New and removed blocklist entries, and floods";
-  const omitted = lanes.length > MAX_LANE_COUNT ? `; ${lanes.length - MAX_LANE_COUNT} rows are not shown` : "";
+  const omitted = names.length > lanes.length ? `; ${names.length - lanes.length} rows are not shown` : "";
   const floodCount = `${formatCount(floods.length)} ${floods.length === 1 ? "flood" : "floods"}`;
   return [
-    createTimeChart({ title, period, bars, formatValue: formatCompactCount, lanes: lanes.slice(0, MAX_LANE_COUNT) }),
+    createTimeChart({ title, period, bars, formatValue: formatCompactCount, lanes }),
     createElement("p", "note legend",
       createElement("span", "published", `${sumCounts("listed_count")} new entries`), " ",
       createElement("span", "removed", `${sumCounts("removed_count")} removed`), " ",

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::EventId;
 
 const COMPRESSION_LEVEL: i32 = 1;
+const MAX_PREALLOCATED_BYTES: u64 = 16 << 20;
 const SEQUENCE_CHUNK_LENGTH: usize = 8192;
 
 /// Values by name, in JSON.
@@ -122,5 +123,10 @@ pub fn compress_bytes(bytes: &[u8]) -> Result<Vec<u8>> {
 }
 
 pub fn decompress_text(bytes: &[u8]) -> Result<String> {
-    Ok(String::from_utf8(zstd::decode_all(bytes)?)?)
+    // With the size from the frame's header, zstd needs no window buffer and no second copy.
+    let text = match zstd::zstd_safe::get_frame_content_size(bytes) {
+        Ok(Some(size @ ..MAX_PREALLOCATED_BYTES)) => zstd::bulk::decompress(bytes, size as usize)?,
+        _ => zstd::decode_all(bytes)?,
+    };
+    Ok(String::from_utf8(text)?)
 }

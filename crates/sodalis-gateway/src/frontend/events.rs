@@ -39,13 +39,18 @@ impl TypeFilter {
         Self { types: types.iter().map(add_text).collect() }
     }
 
+    /// Returns `false` if no event among `lines` is selected.
+    pub fn may_select(&self, lines: &str) -> bool {
+        self.types.iter().any(|(_, text)| lines.contains(text))
+    }
+
     /// Returns the selected events among `lines`. It parses none if their text rules all out.
     pub fn select_events<'a>(
         &self,
         lines: &'a str,
     ) -> serde_json::Result<Vec<(EventHeader, &'a str)>> {
         let mut events = Vec::new();
-        if self.types.iter().any(|(_, text)| lines.contains(text)) {
+        if self.may_select(lines) {
             for line in lines.lines() {
                 let header: EventHeader = serde_json::from_str(line)?;
                 if self.types.iter().any(|&(event_type, _)| event_type == header.event_type) {

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use jiff::Timestamp;
 use serde::Deserialize;
-use sodalis_history::{EventBatch, EventCursor, EventId, EventType};
+use sodalis_history::{EventBatch, EventCursor, EventId, EventLog, EventType};
 use tokio::time::timeout;
 
 use super::Api;
@@ -18,6 +18,9 @@ use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stre
 use crate::Frontend;
 use crate::clock::convert_to_timestamp;
 use crate::frontend::{EventFeed, EventHeader, TypeFilter};
+
+/// At most about 20 ms of work, after which other requests get the blocking thread.
+pub(super) const BATCH_COUNT_PER_JOB: usize = 128;
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,17 +82,33 @@ impl EventReader {
             None => EventCursor { after_id: after_id.unwrap_or(0), ..EventCursor::default() },
         };
         // A gap must be known before the response's status is sent.
-        Self { feed: feed.clone(), cursor }.read_batch().await?;
+        Self { feed: feed.clone(), cursor }.read_batch(&TypeFilter::new(&EventType::ALL)).await?;
         Ok(Self { feed: feed.clone(), cursor })
     }
 
-    async fn read_batch(&mut self) -> ApiResult<EventBatch> {
-        let after_id = self.cursor.after_id;
-        let batch = self.feed.use_log(move |log| log.read_batch(after_id)).await;
-        let batch = batch.map_err(ApiError::from_unavailability)?;
-        if !self.cursor.advance_past(&batch) {
-            return Err(describe_gap(format!("after id {after_id}")));
-        }
+    /// Returns the next batch. It may skip batches in which `filter` selects nothing, but not the last.
+    async fn read_batch(&mut self, filter: &TypeFilter) -> ApiResult<EventBatch> {
+        let (mut cursor, filter) = (self.cursor, filter.clone());
+        let read = move |log: &EventLog| {
+            let mut batch = EventBatch::default();
+            for _ in 0..BATCH_COUNT_PER_JOB {
+                let next =
+                    log.read_batch(cursor.after_id).map_err(ApiError::from_unavailability)?;
+                if !cursor.advance_past(&next) {
+                    return Err(describe_gap(format!("after id {}", cursor.after_id)));
+                }
+                if next.lines.is_empty() {
+                    break;
+                }
+                batch = next;
+                if filter.may_select(&batch.lines) {
+                    break;
+                }
+            }
+            Ok((cursor, batch))
+        };
+        let batch;
+        (self.cursor, batch) = self.feed.use_log(read).await?;
         Ok(batch)
     }
 }
@@ -120,7 +139,7 @@ pub async fn list_events(
     let last_id = last_id.map_err(ApiError::from_unavailability)?;
     Ok(stream_response(JSON_LINES, |body| async move {
         while reader.cursor.after_id < last_id
-            && let EventBatch { lines, .. } = reader.read_batch().await?
+            && let EventBatch { lines, .. } = reader.read_batch(&filter).await?
             && let Some(last_line) = lines.lines().next_back()
         {
             if !is_filtered {
@@ -169,7 +188,7 @@ pub async fn stream_events(
         };
         let (_permit, mut appends) = (permit, reader.feed.watch_last_id());
         loop {
-            let (mut chunk, batch) = (Vec::new(), reader.read_batch().await?);
+            let (mut chunk, batch) = (Vec::new(), reader.read_batch(&filter).await?);
             let events = filter.select_events(&batch.lines)?;
             for (header, line) in &events {
                 write!(chunk, "id: {}\ndata: {line}\n\n", header.id)?;

@@ -13,15 +13,13 @@ use sodalis_sketch::Vector;
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
-use super::events::wait_for_log;
+use super::events::{BATCH_COUNT_PER_JOB, wait_for_log};
 
 const MAX_SECONDS: i64 = 86_400;
 const MAX_INTERVAL_COUNT: i64 = 1440;
 const MAX_FLOOD_COUNT: usize = 1000;
 const MAX_CHANGE_COUNT: usize = 50;
 const MAX_EXAMPLE_COUNT: usize = 3;
-/// About 20 ms of work, after which other requests get the blocking thread.
-const BATCH_COUNT_PER_JOB: usize = 128;
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -104,14 +102,20 @@ pub struct EventSummary {
 
 impl EventSummary {
     /// Returns `false` at the end of the log.
-    fn read_batches(&mut self, log: &EventLog) -> anyhow::Result<bool> {
+    fn read_batches(&mut self, log: &EventLog, now: Timestamp) -> anyhow::Result<bool> {
+        let min_second = now.as_second() - MAX_SECONDS;
+        self.counts = self.counts.split_off(&min_second);
         for _ in 0..BATCH_COUNT_PER_JOB {
             let batch = log.read_batch(self.cursor.after_id)?;
             if !self.cursor.advance_past(&batch) {
                 *self = Self::default();
-            } else if batch.lines.is_empty() {
-                return Ok(false);
-            } else {
+                continue;
+            }
+            let Some(last_line) = batch.lines.lines().next_back() else { return Ok(false) };
+            // Of older events, only the start of a flood can still matter.
+            let is_recent =
+                serde_json::from_str::<EventFields>(last_line)?.time.as_second() >= min_second;
+            if is_recent || batch.lines.contains("flood_") {
                 for line in batch.lines.lines() {
                     self.add_event(&serde_json::from_str(line)?);
                 }
@@ -139,9 +143,6 @@ impl EventSummary {
                 count: 0,
                 examples: Vec::new(),
             });
-            self.counts
-                .extract_if(..time.as_second() - 2 * MAX_SECONDS, |_, _| true)
-                .for_each(drop);
         }
         let group = &mut self.changes[0];
         group.count += 1;
@@ -226,11 +227,13 @@ pub async fn get_timeline(
     }
     let feed = &api.frontend.events;
     wait_for_log(feed).await?;
+    let now = api.frontend.gateway.get_time();
     loop {
         // The job holds the lock, so a client that disconnects loses none of its progress.
         let mut summary = api.event_summary.clone().lock_owned().await;
-        let read =
-            move |log: &EventLog| summary.read_batches(log).map(|has_more| (has_more, summary));
+        let read = move |log: &EventLog| {
+            summary.read_batches(log, now).map(|has_more| (has_more, summary))
+        };
         let (has_more, summary) =
             feed.use_log(read).await.map_err(ApiError::from_unavailability)?;
         if !has_more {

@@ -92,7 +92,9 @@ fn read_batch(snapshot: &ReadTransaction, after_id: EventId) -> Result<EventBatc
         snapshot_id: None,
     };
     let skip_lines = |compressed: &[u8], count| {
-        anyhow::Ok(decompress_text(compressed)?.split_inclusive('\n').skip(count).collect())
+        let mut lines = decompress_text(compressed)?;
+        lines.drain(..lines.split_inclusive('\n').take(count).map(str::len).sum::<usize>());
+        anyhow::Ok(lines)
     };
     if let Some(row) = snapshot.open_table(COMPACTED_BATCHES)?.range(later_ids)?.next() {
         let (last_id, value) = row?;
