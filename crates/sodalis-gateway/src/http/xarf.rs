@@ -58,9 +58,11 @@ impl Reporter {
         let tags = (list_tags("kind", evidence.kinds).chain(list_tags("vector", evidence.vectors)))
             .chain(list_tags("service", evidence.services));
         let description = format!(
-            "At least {} networks reported this source for: {}. The evidence is from flow records, \
-             so another sender may have spoofed the address.",
+            "At least {} networks reported this source between {} and {} for: {}. The evidence is \
+             from flow records, so another sender may have spoofed the address.",
             evidence.min_members,
+            releases.first_seen,
+            releases.last_seen,
             evidence.format_flags()
         );
         Ok(json!({
@@ -73,8 +75,6 @@ impl Reporter {
             "category": "reputation",
             "type": "blocklist",
             "threat_type": get_threat_type(&evidence),
-            "first_seen": releases.first_seen,
-            "last_seen": releases.last_seen,
             "description": description,
             "tags": Vec::from_iter(tags.take(MAX_TAG_COUNT)),
             "evidence_source": "flow_analysis",
