@@ -10,6 +10,7 @@ import { createViewUrl, readView, renderChoice } from "./view.js";
 
 const DIMENSIONS = { Services: "service", Ports: "port", Vectors: "vector", Networks: "asn" };
 const PERIODS = {
+  "24 hours": { since: "24h", step: "hour" },
   "7 days": { since: "7d", step: "hour" },
   "30 days": { since: "30d", step: "day" },
   "13 months": { since: "396d", step: "day" },
