@@ -49,7 +49,8 @@ function describeOwnFloods(status) {
   const end = heaviest.map((flood) => flood.last_seen).sort().at(-1) ?? "";
   const omitted = count > lines.length ? `And ${formatCount(count - lines.length)} more. ` : "";
   return ["bad", "Flooded now", ...lines,
-    createNote(`${omitted}${formatRates(status.own_floods)} in all. First seen ${formatTime(start)}, last seen ${formatTime(end)}.`)];
+    createNote(`${omitted}${formatRates(status.own_floods)} in all. `,
+      `First seen ${formatTime(start)}, last seen ${formatTime(end)}.`)];
 }
 
 /**
