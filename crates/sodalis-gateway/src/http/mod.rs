@@ -16,6 +16,7 @@ mod events;
 mod explain;
 mod own_sources;
 mod preconditions;
+mod reload;
 mod rendering;
 mod response_cache;
 mod search;
@@ -25,6 +26,7 @@ mod status;
 mod streaming;
 mod submissions;
 mod timeline;
+mod trends;
 mod xarf;
 
 use std::sync::Arc;
@@ -127,8 +129,11 @@ pub async fn serve_api(
             without_parameters(delete(blocklist::remove_from_allowlist)),
         )
         .route("/v1/collectors/{name}", without_parameters(delete(collectors::remove_collector)))
+        .route("/v1/reload", without_parameters(post(reload::reload_config)))
         .route("/v1/snapshot", without_parameters(post(snapshot::create_snapshot)))
         .route("/v1/explain/{*prefix}", get(explain::explain_prefix))
+        .route("/v1/trends", get(trends::get_series))
+        .route("/v1/trends/top", get(trends::get_ranking))
         .route("/v1/history/{*prefix}", without_parameters(get(explain::get_history)))
         .layer(map_response_with_state(api.budget.clone(), budget::charge_response))
         // These handlers charge their responses themselves.

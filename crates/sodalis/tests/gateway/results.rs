@@ -105,7 +105,7 @@ fn token_guards_every_documented_path_except_health() {
         gateway.send_request("/openapi.yaml", &[]).into_body().read_to_string().unwrap();
     let paths = description.lines().filter_map(|line| line.strip_prefix("  /")?.strip_suffix(':'));
     let paths: Vec<_> = paths.map(|path| format!("/{}", path.replace(['{', '}'], ""))).collect();
-    assert_eq!(paths.len(), 25);
+    assert_eq!(paths.len(), 28);
     for path in &paths {
         let expected = if path == "/healthz" { 200 } else { 401 };
         for headers in [&[][..], &[("Authorization", "Bearer token-for-tests-012345678")]] {
@@ -206,7 +206,7 @@ fn parameter_that_a_path_does_not_support_is_refused_by_name() {
     let paths = format!(
         "status epochs epochs/latest epochs/latest/sources epochs/latest/sources.csv stream events \
          events/stream submissions/{epoch} alarms blocklist blocklist/entries allowlist \
-         explain/11.0.0.1 history/11.0.0.1 misp/manifest.json"
+         explain/11.0.0.1 history/11.0.0.1 misp/manifest.json trends trends/top"
     );
     for path in paths.split_whitespace() {
         let (status, body) = gateway.fetch_response(&format!("/v1/{path}?snice=2027-01-15"));
