@@ -294,10 +294,10 @@ export async function followFloods({ page, proxy, waitForText, signIn, runStep }
   await assertFitsScreen(page, "#situation");
   assert.match(await page.title(), /^Flooded/);
 
-  await waitForText("#timeline", /This member: ntp.*Several members: syn.*UTC.*07:30.*30 new entries.*0 removed/);
+  await waitForText("#timeline", /This member: ntp.*Several members: syn.*UTC.*07:55.*30 new entries.*0 removed/);
   await waitForText("#changes", /This member flooded 198\.18\.\d\.0\/24 ntp.*Listed 11\.0\.0\.1\/32.* and 27 more/);
-  await page.getByRole("link", { name: "15 minutes" }).click();
-  await waitForText("#timeline .time-axis", "07:55");
+  await page.getByRole("link", { name: "1 hour" }).click();
+  await waitForText("#timeline .time-axis", "07:30");
   await waitForText("#latency .time-axis", /0[78]:\d\d/);
 
   // An old answer must not pass for the present one.
@@ -354,4 +354,31 @@ export async function searchByOrigin({ page, waitForText, signIn }) {
   await waitForText("#verdict", /is listed.*AS64501 =cmd/);
   const [download] = await Promise.all([page.waitForEvent("download"), page.click("#export")]);
   assert.match(await readFile(await download.path(), "utf8"), /,64501,"'=cmd/);
+}
+
+/** @param {Context} context */
+export async function browseTrends({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#trend-ranking", /telnet\s*3\.33\s*unknown/);
+  await waitForText("#trend-series", /telnet.*08:00:00 UTC: 2.*09:00:00 UTC: 4.*Sources per epoch, for each hour/);
+  await page.getByRole("link", { name: "Ports" }).click();
+  await waitForText("#trend-ranking", /Share of epochs.*tcp\/23\s*67%/);
+  await page.getByRole("link", { name: "Networks" }).click();
+  await page.locator("#trend-ranking").getByRole("link", { name: "AS64501" }).click();
+  await waitForText("#trend-series h3", "AS64501 =cmd|\"A\", <script>alert(1)</script>");
+  await page.getByRole("link", { name: "13 months" }).click();
+  await waitForText("#trend-series", /AS64501.*2026-01.*for each day/);
+  await page.getByRole("link", { name: "Vectors" }).click();
+  await waitForText("#trend-series h3", "ntp");
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.getByRole("link", { name: "Networks" }).click();
+  await waitForText("#trend-ranking", "AS64501");
+  await page.evaluate(() => scrollTo(0, 0));
+  await assertFitsScreen(page, "#situation");
+}
+
+/** @param {Context} context */
+export async function showFailedReload({ waitForText, signIn }) {
+  await signIn();
+  await waitForText("#alerts .bad", /The last reload failed, so the previous settings still apply: .*template/);
 }

@@ -162,3 +162,18 @@ fn own_hosts_are_listed_and_exported() {
 fn origins_are_text_and_can_be_searched() {
     run_scenario("searchByOrigin", enrichment::SETTINGS, enrichment::publish_scanners);
 }
+
+#[test]
+fn trends_have_a_ranking_and_a_chart_for_each_subject_and_period() {
+    run_scenario("browseTrends", enrichment::SETTINGS, crate::trends::publish_two_hours);
+}
+
+#[test]
+fn failed_reload_is_named_at_the_top() {
+    run_scenario("showFailedReload", "", |gateway| {
+        gateway.publish_sources(Vec::new());
+        gateway.write_settings("[[webhooks]]\nurl = 'http://127.0.0.1/'\ntemplate = '{'");
+        let request = ureq::post(format!("{}/v1/reload", gateway.url)).config().proxy(None).build();
+        request.header("X-Api-Key", &gateway.token).send_empty().unwrap_err();
+    });
+}

@@ -6,7 +6,6 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use serde_json::{Value, json};
-use sodalis_gateway::{GatewayConfig, PreparedReceivers};
 use sodalis_sketch::{Findings, Vector};
 use tempfile::TempDir;
 
@@ -188,10 +187,7 @@ fn added_receiver_starts_from_now_and_misses_nothing_afterwards() {
     wait_for_events(&gateway, &["source_listed 11.0.0.1/32"]);
 
     let settings = format!("[[webhooks]]\nurl = '{}/'\nstart = 'now'", server.server.url);
-    let path = gateway.get_path("changed.toml");
-    std::fs::write(&path, gateway.read_file("gateway.toml") + &settings).unwrap();
-    let receivers = PreparedReceivers::from_config(&GatewayConfig::read_file(&path).unwrap());
-    gateway.frontend.replace_receivers(receivers.unwrap());
+    gateway.reload_settings(&settings);
     gateway.wait_for_receivers();
     // The next event occurs while the receiver is not configured.
     let gateway = gateway.restart_gateway("");

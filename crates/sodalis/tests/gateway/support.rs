@@ -119,7 +119,7 @@ pub struct TestGateway {
     pub keys: TestConsortium,
     pub intake: Intake,
     gateway: Arc<Gateway>,
-    pub frontend: Arc<Frontend>,
+    frontend: Arc<Frontend>,
     consortium: watch::Sender<Arc<Consortium>>,
     /// The newest epoch that this instance has been given with findings.
     published_epoch: AtomicU64,

@@ -14,8 +14,7 @@ const FIRST_HOUR: &str = "2027-01-15T08:00:00Z";
 const SECOND_HOUR: &str = "2027-01-15T09:00:00Z";
 
 /// In the second hour, AS64501 joins the scanners, and an NTP flood starts.
-fn publish_two_hours() -> TestGateway {
-    let gateway = TestGateway::start_in(create_directory(), SETTINGS);
+pub fn publish_two_hours(gateway: &TestGateway) {
     let mut findings = Findings { sources: create_scanners(2), ..Findings::default() };
     findings.activity.probed_ports = vec!["tcp/23".parse().unwrap()];
     gateway.publish_findings(&findings);
@@ -30,6 +29,11 @@ fn publish_two_hours() -> TestGateway {
         let (_, body) = gateway.fetch_response("/v1/trends/top?by=port");
         body.contains("\"published_epochs\":3").then_some(())
     });
+}
+
+fn start_with_two_hours() -> TestGateway {
+    let gateway = TestGateway::start_in(create_directory(), SETTINGS);
+    publish_two_hours(&gateway);
     gateway
 }
 
@@ -40,7 +44,7 @@ fn select_fields(rows: &Value, names: &[&str]) -> Value {
 
 #[test]
 fn series_and_rankings_state_the_totals_before_and_after_a_restart() {
-    let mut gateway = publish_two_hours();
+    let mut gateway = start_with_two_hours();
     for _ in 0..2 {
         for (query, expected) in [
             ("", json!([[1, 1, 2, 2, 0], [2, 2, 10, 5, 0]])),
@@ -82,7 +86,7 @@ fn series_and_rankings_state_the_totals_before_and_after_a_restart() {
 #[test]
 fn report_shows_the_changes_in_a_browser_with_names_as_text() {
     let Some(chromium) = find_program("chromium") else { return };
-    let gateway = publish_two_hours();
+    let gateway = start_with_two_hours();
     let path = gateway.get_path("report.html").display().to_string();
     let error = gateway.run_command(&format!("report --since 9d --until 8d --output {path}"));
     assert_contains(&error.unwrap_err(), "has no published result from");
