@@ -11,7 +11,7 @@ use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
 use super::contacts::Contacts;
 use super::destinations::{
-    Destination, Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
+    Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
 };
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
@@ -19,6 +19,7 @@ use super::partition::{
 use super::plain;
 use super::row::FloodRow;
 use super::senders::Senders;
+use super::traffic_key::Destination;
 use super::usual_rates::{LearningContext, UsualRates};
 use super::votes::{HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
@@ -328,7 +329,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             if held_count > max_held_count
                 && partition.held_votes.enforce_limit(max_held_count / PARTITION_COUNT)
             {
-                self.incomplete_epoch_count = rules.flood_window_epochs.saturating_sub(1);
+                self.incomplete_epoch_count = (rules.flood_window_epochs * 3 / 2).saturating_sub(1);
             }
         }
         let row_count = self.partitions.iter().map(|it| it.table.count_rows()).sum();
