@@ -382,3 +382,16 @@ export async function showFailedReload({ waitForText, signIn }) {
   await signIn();
   await waitForText("#alerts .bad", /The last reload failed, so the previous settings still apply: .*template/);
 }
+
+/** @param {Context} context */
+export async function showSlowScans({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#sensitivity", /IPv4 Internet from [\d.]+ [kM]pps, or from [\d.]+ [kM]pps as a slow scan/);
+  await waitForText("#sensitivity", "16,384 unused addresses, sampled 1:10000");
+  await page.getByRole("link", { name: "Blocklist" }).click();
+  await page.getByLabel("Kind").selectOption("slow scan");
+  await waitForText("#page", "1–1 of 1");
+  await waitForText("#sources", /11\.0\.0\.2\/32.*telnet slow scan/);
+  await page.fill("#search", "11.0.0.2");
+  await waitForText("#verdict", /reported telnet slow scan.*stays listed until its next turn/);
+}

@@ -5,24 +5,24 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use sodalis_generator::FlowRecord;
-use sodalis_sketch::{Activity, Findings, Flood, Vector};
+use sodalis_sketch::{Activity, Findings, Flood, Role, Vector};
 
-use crate::enrichment;
 use crate::own_floods::{create_shared_flood, run_until_flooded};
 use crate::own_sources::create_own_scanners;
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
+use crate::{enrichment, trends};
 
 /// Starts a gateway with `settings`, lets `prepare` fill it, and runs the browser's `scenario`.
-fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&TestGateway)) {
+fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&mut TestGateway)) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sodalis-gateway/dashboard");
     let has_packages = directory.join("node_modules").is_dir().then_some(());
     let browser = require_or_skip(has_packages, "`npm ci` in crates/sodalis-gateway/dashboard")
         .and_then(|()| find_program("node"))
         .and_then(|_| find_program("chromium"));
     let Some(browser) = browser else { return };
-    let gateway = TestGateway::start_in(enrichment::create_directory(), settings);
-    prepare(&gateway);
+    let mut gateway = TestGateway::start_in(enrichment::create_directory(), settings);
+    prepare(&mut gateway);
 
     let mut command = Command::new("node");
     command.arg(directory.join("test/browse.js")).arg(browser).args([
@@ -52,7 +52,7 @@ fn create_flood_record() -> FlowRecord {
 }
 
 /// Publishes three hosts and a flood, a failed epoch, and then 30 other scanners.
-fn publish_three_epochs(gateway: &TestGateway) {
+fn publish_three_epochs(gateway: &mut TestGateway) {
     let hosts = ["12.0.0.7/32", "12.0.0.8/32", "12.0.0.9/32"].map(|host| host.parse().unwrap());
     let floods = vec![Flood { vector: Vector::Ntp, min_packets_per_second: 100_000 }];
     gateway.publish_findings(&Findings {
@@ -160,12 +160,12 @@ fn own_hosts_are_listed_and_exported() {
 
 #[test]
 fn origins_are_text_and_can_be_searched() {
-    run_scenario("searchByOrigin", enrichment::SETTINGS, enrichment::publish_scanners);
+    run_scenario("searchByOrigin", enrichment::SETTINGS, |it| enrichment::publish_scanners(it));
 }
 
 #[test]
 fn trends_have_a_ranking_and_a_chart_for_each_subject_and_period() {
-    run_scenario("browseTrends", enrichment::SETTINGS, crate::trends::publish_two_hours);
+    run_scenario("browseTrends", enrichment::SETTINGS, |it| trends::publish_two_hours(it));
 }
 
 #[test]
@@ -175,5 +175,21 @@ fn failed_reload_is_named_at_the_top() {
         gateway.write_settings("[[webhooks]]\nurl = 'http://127.0.0.1/'\ntemplate = '{'");
         let request = ureq::post(format!("{}/v1/reload", gateway.url)).config().proxy(None).build();
         request.header("X-Api-Key", &gateway.token).send_empty().unwrap_err();
+    });
+}
+
+#[test]
+fn slow_scanners_are_marked_and_the_detectable_rate_is_stated() {
+    run_scenario("showSlowScans", "", |gateway| {
+        gateway.add_version(FIRST_EPOCH + 1, |it| it.detection.slow_scan_window_seconds = 3600);
+        gateway.publish_sources(Vec::new());
+        let mut source = create_scanner("11.0.0.1");
+        source.add_host("11.0.0.2/32".parse().unwrap(), [Role::SlowScanner].into_iter().collect());
+        let findings = Findings { sources: vec![source], ..Findings::default() };
+        let probe = FlowRecord::new_tcp_syn([11, 0, 0, 2].into(), [198, 18, 128, 1].into(), 23);
+        wait_until("the member has a probe in the slow window", || {
+            gateway.run_epoch(&[probe], Some(&findings));
+            gateway.intake.get_status().evidence.scan_sensitivity.as_ref()?.slow_packets_per_second
+        });
     });
 }
