@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sodalis_net::timeouts::SPARE_UPLOAD_DELAY;
+use sodalis_net::timeouts::compute_spare_upload_delay;
 use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
 use sodalis_protocol::{Consortium, GroupId, GroupSet, Signed};
 use tokio::time::Instant;
@@ -15,6 +15,8 @@ pub struct UploadProgress {
     pub certificate: Option<Arc<AcceptanceCertificate>>,
     /// The groups that have committed the certificate, or have signed that the submission counts.
     pub certified_groups: GroupSet,
+    /// By shard index, the groups of which a node has acknowledged the shard.
+    pub(super) shard_holders: BTreeMap<usize, GroupSet>,
     /// The groups whose upload has ended.
     pub(super) finished_groups: GroupSet,
     /// When the spare gets the shares, unless there is a certificate by then.
@@ -23,16 +25,17 @@ pub struct UploadProgress {
 
 impl UploadProgress {
     /// Adds a verified `acceptance`. Once just one more is needed, the primaries have
-    /// [`SPARE_UPLOAD_DELAY`] to supply it, so that no single primary can exclude the member.
+    /// [`compute_spare_upload_delay`] to supply it, so that no single primary can exclude the member.
     pub(super) fn add_acceptance(
         &mut self,
         acceptance: Signed<Acceptance>,
         consortium: &Consortium,
     ) {
-        let quorum = consortium.get_configuration(acceptance.epoch).get_quorums().acceptance;
+        let configuration = consortium.get_configuration(acceptance.epoch);
         self.acceptances.insert(acceptance.group, acceptance);
-        if self.acceptances.len() + 1 == quorum {
-            self.schedule_spare_upload(Instant::now() + SPARE_UPLOAD_DELAY);
+        if self.acceptances.len() + 1 == configuration.get_quorums().acceptance {
+            let delay = compute_spare_upload_delay(configuration.members.len());
+            self.schedule_spare_upload(Instant::now() + delay);
         }
         if self.certificate.is_none() {
             self.certificate =
@@ -56,6 +59,11 @@ impl UploadProgress {
     /// Returns whether `group` has accepted the submission, or has confirmed its certificate.
     pub fn has_confirmation(&self, group: GroupId) -> bool {
         self.acceptances.contains_key(&group) || self.certified_groups.contains(&group)
+    }
+
+    /// Returns whether every group of a triple has acknowledged `shard`.
+    pub fn has_arrived(&self, shard: usize) -> bool {
+        self.shard_holders.get(&shard).is_some_and(|groups| groups.list_triples().next().is_some())
     }
 
     /// Returns whether a triple has committed the certificate, or has given its final answer. A group
