@@ -12,7 +12,7 @@ pub enum SecretLimit {
     UsedSpaceBytes,
     FloodRows,
     ConnectionCacheBytes,
-    SlowWindowEntries,
+    SlowWindowBytes,
 }
 
 /// The key from which a member derives its noise. It has no `Debug`.

@@ -166,15 +166,28 @@ impl SiteEpoch<'_> {
     fn find_report<'a>(&self, member: &'a Member) -> Option<Report<'a>> {
         if let Behavior::Flooder(_) = self.population.cohort.behavior {
             // A held vote has the attributes of the last epoch that met the rule.
-            let mut epochs = self.traffic.list_flood_window(self.epoch);
+            let observe = |epoch| self.find_flood_observation(member, epoch);
             let observation =
-                epochs.find_map(|epoch| self.find_flood_observation(member, epoch))?;
+                self.traffic.list_flood_window(self.epoch).find_map(observe).or_else(|| {
+                    let last =
+                        self.traffic.list_extended_hold(member, self.epoch).find_map(observe);
+                    last.filter(|_| self.has_extended_vote(member, self.epoch))
+                })?;
             return Some(Report { member, observation });
         }
         let observation =
             self.traffic.observe_site(self.population, self.rank, member, self.epoch)?;
         Some(Report { member, observation })
             .filter(|report| self.is_reported(report, [true; MAX_HOST_COUNT]))
+    }
+
+    /// Returns whether `member` still holds a vote in `epoch` that was new before the flood window.
+    fn has_extended_vote(&self, member: &Member, epoch: u64) -> bool {
+        let has_vote = |&epoch: &u64| self.find_flood_observation(member, epoch).is_some();
+        self.traffic.list_extended_hold(member, epoch).filter(has_vote).any(|epoch| {
+            !self.traffic.list_flood_window(epoch).skip(1).any(|it| has_vote(&it))
+                && !self.has_extended_vote(member, epoch)
+        })
     }
 
     /// Returns what `member` observes of the site in `epoch`, if its flood window meets the rule then.

@@ -141,8 +141,8 @@ impl HeldVotes {
             .retain(|it| get_age(it) < window_epochs + it.added_epoch_count.min(window_epochs / 2));
         let had_votes = !self.0.is_empty();
         self.0.extend(new_votes.votes.drain(..).map(|(vote, epoch_count)| {
-            let is_long =
-                epoch_count > 1.0 && epoch_count * rules.epoch_seconds as f32 >= MIN_LONG_SECONDS;
+            let is_long = epoch_count > 1.0
+                && (epoch_count * rules.epoch_seconds as f32).round() >= MIN_LONG_SECONDS;
             let added_epoch_count = if is_long { window_epochs / 2 } else { 0 };
             HeldVote { vote, epoch, added_epoch_count }
         }));

@@ -275,6 +275,36 @@ fn full_window_is_marked_and_still_admits_new_scanners() {
 }
 
 #[test]
+#[ignore = "extended: runs 17,280 epochs of a million hosts"]
+fn window_of_a_day_holds_a_million_hosts_across_a_restart() {
+    const HOST_COUNT: u32 = 1_000_000;
+    let settings = DetectionSettings { slow_scan_window_seconds: 86_400, ..create_slow_settings() };
+    let (mut member, mut rng) =
+        (Member::new(&settings, &create_settings()), SeededRng::seed_from_u64(1));
+    let mut hosts = BTreeSet::new();
+    for index in 0..2 * 8640 {
+        if index == 8640 {
+            let bytes = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+            println!("the saved window has {} bytes", bytes.len());
+            member = Member { epoch: member.epoch, ..Member::new(&settings, &create_settings()) };
+            member.detector.restore_window(postcard::from_bytes(&bytes).unwrap()).unwrap();
+        }
+        // A host sends 10 probes a day on average.
+        let records = Vec::from_iter((0..10 * HOST_COUNT / 8640).map(|_| {
+            let source =
+                std::net::Ipv4Addr::from_bits((64 << 24) + 512 * rng.random_range(0..HOST_COUNT));
+            create_syn(source.into(), draw_address(create_settings().unused_space[0], &mut rng), 23)
+        }));
+        let report = member.run_epoch(records).report;
+        assert!(!report.activity.is_incomplete, "index={index}");
+        hosts.extend(
+            report.get_votes(Level::V4Slash32).filter(|_| index >= 8640).map(|it| it.index),
+        );
+    }
+    assert!(hosts.len() > 990_000, "{} hosts", hosts.len());
+}
+
+#[test]
 fn hourly_window_releases_scanners_of_150_packets_a_second_and_no_client() {
     const COUNT: usize = 100;
     let scanners = [23, 443, 50_123].map(|port| Sender::create_scanner(150.0, 1, port));

@@ -172,15 +172,16 @@ impl<F: AddressFamily> SlowScans<F> {
     ) -> usize {
         self.remove_expired_segments(epoch);
         // A hash table that has just doubled has over two slots for each host.
-        let entry_bytes = size_of::<Entry<F>>() + 2 * size_of::<(F::Host, HostState)>();
-        let capacity = rules.get_budget_bytes(Structure::SlowWindow) / entry_bytes;
+        let (entry_bytes, host_bytes) =
+            (size_of::<Entry<F>>(), 2 * size_of::<(F::Host, HostState)>());
+        let capacity = rules.get_budget_bytes(Structure::SlowWindow);
         let open_capacity = noise_key.draw_varying_limit(
-            SecretLimit::SlowWindowEntries,
+            SecretLimit::SlowWindowBytes,
             epoch.0 as u32,
             capacity / 2..capacity - capacity / RESERVE_DIVISOR,
         );
-        let mut reserve_count =
-            (capacity / RESERVE_DIVISOR / self.schedule.epoch_count as usize).max(1);
+        let reserve_bytes = capacity / RESERVE_DIVISOR / self.schedule.epoch_count as usize;
+        let mut reserve_count = (reserve_bytes / (entry_bytes + host_bytes)).max(1);
         let (mut entries, mut refused_count) = (Vec::new(), 0);
         let threshold = u64::from(rules.scan_min_probes) * COUNT_SCALE;
         // The partitions take turns at being first, so that the reserve favours no source.
@@ -196,10 +197,11 @@ impl<F: AddressFamily> SlowScans<F> {
                 }
                 for tally in tallies.iter().filter(|tally| tally.depth == Depth::Host) {
                     let rows = &rows[tally.get_row_range()];
-                    let entry_count = self.entry_count + entries.len();
+                    let byte_count = (self.entry_count + entries.len()) * entry_bytes
+                        + self.hosts.len() * host_bytes;
                     let needs_reserve =
-                        entry_count >= open_capacity && !self.hosts.contains_key(&{ rows[0].host });
-                    if entry_count >= capacity || (needs_reserve && reserve_count == 0) {
+                        byte_count >= open_capacity && !self.hosts.contains_key(&{ rows[0].host });
+                    if byte_count >= capacity || (needs_reserve && reserve_count == 0) {
                         refused_count += 1;
                     } else {
                         reserve_count -= usize::from(needs_reserve);
