@@ -27,6 +27,8 @@ mod sequence;
 mod sflow;
 mod shared_flows;
 mod templated;
+#[cfg(feature = "test-encoders")]
+pub mod testing;
 mod uptime;
 
 pub use decoder::Decoder;

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use sodalis_detect::Counts;
+use sodalis_flow::testing::{Field, encode_ipfix_at, encode_record};
 use sodalis_flow::{Decoder, ExporterPolicy};
 use sodalis_sketch::Vector;
 
@@ -15,26 +16,11 @@ const DESTINATION: Ipv4Addr = Ipv4Addr::new(198, 19, 5, 1);
 /// Of each sender.
 const SAMPLES_PER_SECOND: u32 = 80;
 
-/// The ID, length and value of an information element.
-type Field = (u16, usize, u128);
-
-fn encode_words(words: &[u32]) -> Vec<u8> {
-    words.iter().flat_map(|word| word.to_be_bytes()).collect()
-}
-
 /// Returns an IPFIX message with a GRE record that has `fields`, and the packets of `timeout_seconds`.
 fn encode_ipfix(seconds: u32, timeout_seconds: u32, fields: &[Field]) -> Vec<u8> {
-    let packets = u128::from(SAMPLES_PER_SECOND * timeout_seconds);
+    let packets = u64::from(SAMPLES_PER_SECOND * timeout_seconds);
     let fields = [fields, &[(4, 1, 47), (2, 4, packets), (34, 4, 1000)]].concat();
-    let (mut template, mut values) = (encode_words(&[256 << 16 | fields.len() as u32]), Vec::new());
-    for (id, length, value) in fields {
-        template.extend(encode_words(&[u32::from(id) << 16 | length as u32]));
-        values.extend(&value.to_be_bytes()[16 - length..]);
-    }
-    let sets = [(2, template), (256, values)]
-        .map(|(id, body)| [encode_words(&[id << 16 | (4 + body.len() as u32)]), body].concat())
-        .concat();
-    [encode_words(&[10 << 16 | (16 + sets.len() as u32), seconds, seconds, 1]), sets].concat()
+    encode_ipfix_at(seconds, 1, seconds, &encode_record(&fields))
 }
 
 fn create_addresses(source: Ipv4Addr) -> [Field; 2] {

@@ -70,8 +70,12 @@ pub(super) fn count_common_bytes(first: &RecordedFile, second: &RecordedFile) ->
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::ops::Range;
     use std::path::Path;
 
+    use sodalis_flow::testing::{
+        encode_ipfix_at, encode_ipv4, encode_record, encode_udp, encode_words,
+    };
     use sodalis_protocol::DetectionSettings;
 
     use crate::recording::{MemberDirectory, RecordedFile, Recording, TimeOptions};
@@ -82,16 +86,21 @@ mod tests {
     /// lasted `age_seconds`.
     fn encode_message(source: u32, age_seconds: u32) -> Vec<u8> {
         let seconds = START_SECONDS + age_seconds;
-        let header = [10 << 16 | 76, seconds, 0, 1];
-        let template = [2 << 16 | 32, 256 << 16 | 6];
-        let fields = [8, 12, 4, 86, 150, 151].map(|element| element << 16 | 4);
-        let data =
-            [256 << 16 | 28, source, 0x0a00_0002, 1, 60_000 * age_seconds, START_SECONDS, seconds];
-        [&header[..], &template, &fields, &data]
-            .concat()
-            .into_iter()
-            .flat_map(u32::to_be_bytes)
-            .collect()
+        encode_message_with_counter(source, (1, 86), 60_000 * age_seconds, START_SECONDS..seconds)
+    }
+
+    /// The second argument has the IP protocol, and the element that holds `packet_count`.
+    fn encode_message_with_counter(
+        source: u32,
+        (protocol, element): (u32, u16),
+        packet_count: u32,
+        seconds: Range<u32>,
+    ) -> Vec<u8> {
+        let addresses = [(8, source), (12, 0x0a00_0002)];
+        let others =
+            [(4, protocol), (element, packet_count), (150, seconds.start), (151, seconds.end)];
+        let fields = addresses.into_iter().chain(others).map(|(id, value)| (id, 4, value.into()));
+        encode_ipfix_at(seconds.end, 1, 0, &encode_record(&Vec::from_iter(fields)))
     }
 
     fn count_reported_sources(path: &Path) -> usize {
@@ -109,12 +118,8 @@ mod tests {
     fn silence_after_the_first_datagram_ends_the_warm_up() {
         // Returns a message with 400,000 GRE packets a second from `source`.
         let encode_flow = |source: u32, age_seconds: u32| {
-            let mut message = encode_message(source, age_seconds);
-            let words = [47, 4_000_000, START_SECONDS + age_seconds - 10];
-            message[60..72].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
-            // Element 2 is the delta count.
-            message[37] = 2;
-            message
+            let seconds = START_SECONDS + age_seconds;
+            encode_message_with_counter(source, (47, 2), 4_000_000, seconds - 10..seconds)
         };
         for (first_datagram_seconds, expected) in [(10, 3), (100, 0)] {
             let directory = tempfile::tempdir().unwrap();
@@ -122,9 +127,9 @@ mod tests {
             fs::write(path.join("member.toml"), "address_space = [\"10.0.0.0/8\"]").unwrap();
             let steady = (1..12).flat_map(|index| encode_flow(0x0b00_0001, 10 * index));
             fs::write(path.join("steady.ipfix"), Vec::from_iter(steady)).unwrap();
-            let header = [10 << 16 | 16, START_SECONDS + first_datagram_seconds, 0, 1];
+            let header = encode_ipfix_at(START_SECONDS + first_datagram_seconds, 1, 0, &[]);
             let flood = (0..3).flat_map(|index| encode_flow(0x2d00_0001 + (index << 16), 100));
-            let bytes = header.into_iter().flat_map(u32::to_be_bytes).chain(flood);
+            let bytes = header.into_iter().chain(flood);
             fs::write(path.join("flood.ipfix"), Vec::from_iter(bytes)).unwrap();
             assert_eq!(count_reported_sources(path), expected, "{first_datagram_seconds} s");
         }
@@ -150,14 +155,11 @@ mod tests {
         fs::write(directory.path().join("member.toml"), "address_space = ['10.0.0.0/16']").unwrap();
         for (index, sets) in (0..).zip(captures) {
             let (seconds, sets) = (START_SECONDS + gap_seconds * index, sets.concat());
-            let length = 16 + 4 * sets.len() as u32;
+            let message = encode_ipfix_at(seconds, 1, index, &encode_words(&sets));
+            let packet = encode_ipv4(17, 0, &encode_udp(&message));
             let file_header = [0xa1b2_c3d4, 2 << 16 | 4, 0, 0, 65_535, 101];
-            let packet_header = [seconds, 0, length + 28, length + 28];
-            let ipv4 = [0x4500 << 16 | (length + 28), 0, 0x4011 << 16, 0xc000_0201, 0xc000_0202];
-            let udp = [40_000 << 16 | 2055, (length + 8) << 16];
-            let header = [10 << 16 | length, seconds, index, 1];
-            let words = [&file_header[..], &packet_header, &ipv4, &udp, &header, &sets].concat();
-            let bytes = Vec::from_iter(words.into_iter().flat_map(u32::to_be_bytes));
+            let packet_header = [seconds, 0, packet.len() as u32, packet.len() as u32];
+            let bytes = [encode_words(&file_header), encode_words(&packet_header), packet].concat();
             fs::write(directory.path().join(format!("edge-{index}.pcap")), bytes).unwrap();
         }
         let member = MemberDirectory::open_path(directory.path(), &DetectionSettings::default());
