@@ -24,13 +24,8 @@ use super::{Guide, INSTALL};
 fn set_up_member() -> (Guide, String) {
     let mut guide = super::create_keys();
     let comparison = super::assemble_first_version(&mut guide);
-    guide.run_block(
-        "m1",
-        INSTALL,
-        &[("FINGERPRINT", comparison.split_whitespace().last().unwrap())],
-    );
     let variables = [
-        ("MEMBER", "m1"),
+        ("FINGERPRINT", comparison.split_whitespace().last().unwrap()),
         ("HOST", "127.0.0.1"),
         ("ADDRESS_SPACE", "198.18.0.0/16"),
         ("UNUSED_SPACE", "198.18.128.0/17"),
@@ -144,7 +139,7 @@ fn member_installs_a_history_with_an_earlier_signing_key_of_its_own() {
 fn rotation_gives_each_process_only_the_keys_of_its_role() {
     let guide = set_up_operators();
     for (party, issue_option, expected_files) in [
-        ("a", "", "new-consortium signing-1.key signing-2.key tls.key tls.pem"),
+        ("a", "", "signing-1.key signing-2.key tls.key tls.pem"),
         ("m1", "--collector", "tls.key tls.pem"),
     ] {
         let script = format!(
