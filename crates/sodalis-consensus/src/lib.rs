@@ -15,6 +15,7 @@ mod node;
 mod pacing;
 mod recovery;
 mod replica;
+mod runner;
 mod service;
 mod status;
 mod storage;
@@ -27,7 +28,7 @@ use serde::de::DeserializeOwned;
 use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
-pub use recovery::ConfirmedClock;
+pub use node::ConfirmedClock;
 pub use replica::{ProposeError, Replica};
 pub use status::{GroupNode, ReplicaStatus};
 

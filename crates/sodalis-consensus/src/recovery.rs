@@ -22,9 +22,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use openraft::EntryPayload;
 use openraft::entry::RaftEntry;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -39,10 +37,6 @@ use crate::node::Node;
 use crate::storage::{Change, LogStore};
 use crate::survey::{Survey, has_learner_with_leader, survey_voters};
 use crate::types::{Entry, LogId, Membership, NodeId, Vote};
-
-/// Returns the Unix time in milliseconds if sources outside the group confirm it. Without that, a
-/// majority does not restart while a voter is absent.
-pub type ConfirmedClock = Arc<dyn Fn() -> BoxFuture<'static, Option<u64>> + Send + Sync>;
 
 /// Recovers the node. Returns the log id that a candidate needs for this node's vote.
 pub async fn recover_node<S: StateMachine>(

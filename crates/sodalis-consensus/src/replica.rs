@@ -15,12 +15,12 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
-use crate::instance::run_instances;
 use crate::leader::submit_command;
 use crate::messages::Command;
 use crate::network::Network;
 use crate::node::Node;
 use crate::pacing::Pacing;
+use crate::runner::run_instances;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
 use crate::types::{EncodedRecords, NodeId};

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
-use crate::restore::RestoreState;
+use crate::restore_state::RestoreState;
 use crate::size_limit::RetentionPolicy;
 use crate::versions::{SharedHistory, extend_history};
 use crate::{BodyId, LedgerError};

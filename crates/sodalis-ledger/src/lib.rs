@@ -18,6 +18,7 @@ mod node_directory;
 mod participant;
 mod releases;
 mod restore;
+mod restore_state;
 mod retention;
 mod service;
 mod size_limit;

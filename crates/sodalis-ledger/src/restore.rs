@@ -10,14 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, PerGroup};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::body_fetcher::has_backlog;
@@ -36,15 +34,6 @@ const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
-
-/// What the tasks of one process share while groups lack results.
-#[derive(Default)]
-pub(crate) struct RestoreState {
-    /// Whether each group claims to have reached our head, or `None` if its last poll has failed.
-    level_groups: watch::Sender<PerGroup<Option<bool>>>,
-    /// See [`Ledger::list_gateway_epochs`].
-    pub gateway_epochs: Mutex<BTreeMap<Name, Epoch>>,
-}
 
 /// One group's claim that it is level may be false, so it does not outweigh two that lag.
 fn is_unconfirmed(level_groups: &PerGroup<Option<bool>>) -> bool {
@@ -302,6 +291,8 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use tokio::sync::watch;
+
     use std::sync::mpsc;
 
     use futures::FutureExt;

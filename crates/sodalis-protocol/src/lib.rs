@@ -7,6 +7,7 @@ pub mod acceptance;
 pub mod agreement;
 pub mod config;
 pub mod epoch;
+mod keys;
 pub mod ledger;
 pub mod liveness;
 mod loss;
@@ -16,6 +17,7 @@ pub mod recovery;
 pub mod release;
 pub mod restart;
 mod signing;
+mod statement_error;
 pub mod submission;
 #[cfg(feature = "test-keys")]
 pub mod testing;
@@ -24,11 +26,9 @@ pub mod version2;
 
 pub use config::{Configuration, Consortium, DetectionSettings, DetectionSettingsError};
 pub use ids::{Digest, Epoch, Name, NameError, Party, is_network_address};
+pub use keys::{KeyError, PublicKey, Signature, SigningKey};
 pub use loss::{Gap, Gaps, Loss, LossCause, count_partial_members};
-pub use signing::{
-    KeyError, Keyring, PublicKey, Signature, SignatureError, Signed, SigningKey, Statement,
-    StatementSigning,
-};
+pub use signing::{Keyring, SignatureError, Signed, Statement, StatementSigning};
 pub use sodalis_base::groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Triple};
 use sodalis_base::ids;
 pub use sodalis_base::rpc;

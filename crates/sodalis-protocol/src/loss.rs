@@ -6,7 +6,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Consortium, Epoch, Name};
+use crate::{Configuration, Epoch, Name};
 
 /// The records that a member knows it lacks after a fault. A greater value includes the lesser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ impl Configuration {
     }
 
     /// Returns whether its votes depend on records that a member did not keep under `earlier`.
-    fn needs_discarded_records(&self, earlier: &Self) -> bool {
+    pub(crate) fn needs_discarded_records(&self, earlier: &Self) -> bool {
         let (new, old) = (&self.detection, &earlier.detection);
         let allowlist = BTreeSet::from_iter(&new.allowlist);
         new.scan_window_seconds > old.scan_window_seconds
@@ -45,32 +45,6 @@ impl Configuration {
             || (new.scan_used_space && !old.scan_used_space)
             || (new.flood_baseline_seconds > 0 && old.flood_baseline_seconds == 0)
             || old.allowlist.iter().any(|entry| !allowlist.contains(entry))
-    }
-}
-
-impl Consortium {
-    /// Returns whether the votes of `epoch` depend on records that the rules of an earlier version
-    /// discarded. Every member then has a [`LossCause::WindowGap`].
-    pub fn has_rule_gap(&self, epoch: Epoch) -> bool {
-        let configuration = self.get_configuration(epoch);
-        let has_change = |first_epoch, is_change: fn(&Configuration, &Configuration) -> bool| {
-            let mut version = configuration.version;
-            (first_epoch..epoch.0).rev().map(|it| self.get_configuration(Epoch(it))).any(
-                |earlier| {
-                    std::mem::replace(&mut version, earlier.version) != earlier.version
-                        && is_change(configuration, earlier)
-                },
-            )
-        };
-        // A vote is held for one flood window, and rests on the samples of another.
-        let window_epochs = u64::from(configuration.detection.flood_window_seconds)
-            .div_ceil(configuration.timing.epoch_seconds);
-        has_change(
-            configuration.get_first_input_epoch(epoch).0,
-            Configuration::needs_discarded_records,
-        ) || has_change(epoch.0.saturating_sub(2 * window_epochs), |new, old| {
-            new.detection.flood_window_seconds > old.detection.flood_window_seconds
-        })
     }
 }
 

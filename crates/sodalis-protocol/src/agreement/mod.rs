@@ -10,6 +10,7 @@
 //! A group replicates its [`AgreementState`] and signs only what is committed there, so a new Raft
 //! leader contradicts nothing. The [`AgreementPlanner`] chooses the next [`AgreementRecord`]s.
 
+mod certificate;
 mod planner;
 mod state;
 mod statements;
@@ -19,12 +20,12 @@ use serde::{Deserialize, Serialize};
 pub use planner::{AgreementPlanner, ValidValue, ValueRules, get_view_leader};
 pub use state::{AgreementRecord, AgreementState};
 pub use statements::{
-    Certificate, Commit, InstanceStatements, Phase, Prepare, Proposal, SignedPhase, ViewChange,
-    ViewStatement,
+    Commit, InstanceStatements, Phase, Prepare, Proposal, SignedPhase, ViewChange, ViewStatement,
 };
 
 use crate::quorum::Quorums;
 use crate::{Digest, Epoch};
+pub use certificate::Certificate;
 
 pub type View = u32;
 

@@ -1,14 +1,14 @@
 //! The signed statements of an agreement instance, and the checks of their form and signatures.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::certificate::Certificate;
 use super::{Instance, Value, View};
 use crate::acceptance::verify_quorum;
 use crate::epoch::StatementError;
-use crate::{Consortium, Epoch, GroupId, Party, Signature, Signed, Statement};
+use crate::{Consortium, Epoch, GroupId, Party, Signed, Statement};
 
 /// The kind and the content of a [`ViewStatement`].
 pub trait Phase: Copy + PartialEq + Serialize {
@@ -63,14 +63,6 @@ impl<P: Phase> Statement for ViewStatement<P> {
     fn get_signer(&self) -> Party {
         Party::Group(self.group)
     }
-}
-
-/// A quorum's signatures on the [`Prepare`], or on the [`Commit`], of one value in one view.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Certificate {
-    pub view: View,
-    pub value: Value,
-    pub signatures: BTreeMap<GroupId, Signature>,
 }
 
 impl Certificate {

@@ -475,3 +475,38 @@ impl FromStr for Consortium {
         Self::new(file.versions)
     }
 }
+
+impl Configuration {
+    /// Checks this version's contents, and that it can follow `history` or else be the first.
+    pub fn check_successor_of(
+        &self,
+        history: Option<&Consortium>,
+    ) -> Result<(), ConfigurationError> {
+        (self.check_settings().and_then(|()| self.check_parties()))
+            .and_then(|()| self.check_position(history))
+            .map_err(|cause| self.create_error(cause))
+    }
+
+    pub(crate) fn check_position(&self, history: Option<&Consortium>) -> Result<(), String> {
+        self.check_parent(history.map(Consortium::get_latest))?;
+        if let Some(base) = self.base_version.filter(|base| !(1..self.version).contains(base)) {
+            return Err(format!("base_version {base} is not an earlier version"));
+        }
+        let Some(base) = history.and_then(|history| history.find_base(self)) else {
+            return Ok(());
+        };
+        if self.first_epoch <= base.first_epoch {
+            let Self { first_epoch, version, .. } = base;
+            return Err(format!(
+                "first_epoch must be after {first_epoch}, that of version {version}"
+            ));
+        }
+        if self.get_groups() != base.get_groups() {
+            return Err(format!(
+                "the groups must remain {}, unless the ledger records the version",
+                base.get_groups()
+            ));
+        }
+        self.check_changes(base)
+    }
+}

@@ -4,15 +4,16 @@ mod approvals;
 mod detection;
 mod hashing;
 mod history;
+mod layout_key;
 mod pool;
 mod proposal;
+mod schedule;
 mod tenure;
 mod timing;
 mod version1;
 mod version2;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::net::SocketAddr;
 
 use ipnet::IpNet;
@@ -32,10 +33,11 @@ pub use tenure::Tenure;
 pub use timing::{ClockKind, Timing};
 
 use crate::ids::generate_random_bytes;
-use crate::ids::{hex_array, is_network_address};
+use crate::ids::is_network_address;
 use crate::quorum::Quorums;
 use crate::release::MAX_FEATURE_LEVEL;
 use crate::{Digest, Epoch, GroupId, GroupSet, Name, Party, PerGroup, PublicKey};
+pub use layout_key::LayoutKey;
 
 /// The largest supported consortium.
 pub const MAX_MEMBER_COUNT: usize = 1000;
@@ -114,16 +116,6 @@ pub struct MemberConfiguration {
     pub signing_key: PublicKey,
     /// The PEM certificates of the authorities that issue the member's TLS certificates.
     pub authorities: Vec<String>,
-}
-
-/// Keys the sketch's shard bijection and hash seeds, so that an outsider cannot aim at one shard.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct LayoutKey(#[serde(with = "hex_array")] pub [u8; 32]);
-
-impl fmt::Debug for LayoutKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("LayoutKey(<redacted>)")
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -246,16 +238,6 @@ impl Configuration {
             .flat_map(|(party, pems)| pems.iter().map(move |pem| (party.clone(), pem.as_str())))
     }
 
-    /// Checks this version's contents, and that it can follow `history` or else be the first.
-    pub fn check_successor_of(
-        &self,
-        history: Option<&Consortium>,
-    ) -> Result<(), ConfigurationError> {
-        (self.check_settings().and_then(|()| self.check_parties()))
-            .and_then(|()| self.check_position(history))
-            .map_err(|cause| self.create_error(cause))
-    }
-
     fn check_parent(&self, previous: Option<&Self>) -> Result<(), String> {
         let expected_version = previous.map_or(1, |previous| previous.version + 1);
         if self.version != expected_version {
@@ -266,29 +248,6 @@ impl Configuration {
             return Err(format!("previous_hash must be {expected_hash}"));
         }
         Ok(())
-    }
-
-    fn check_position(&self, history: Option<&Consortium>) -> Result<(), String> {
-        self.check_parent(history.map(Consortium::get_latest))?;
-        if let Some(base) = self.base_version.filter(|base| !(1..self.version).contains(base)) {
-            return Err(format!("base_version {base} is not an earlier version"));
-        }
-        let Some(base) = history.and_then(|history| history.find_base(self)) else {
-            return Ok(());
-        };
-        if self.first_epoch <= base.first_epoch {
-            let Self { first_epoch, version, .. } = base;
-            return Err(format!(
-                "first_epoch must be after {first_epoch}, that of version {version}"
-            ));
-        }
-        if self.get_groups() != base.get_groups() {
-            return Err(format!(
-                "the groups must remain {}, unless the ledger records the version",
-                base.get_groups()
-            ));
-        }
-        self.check_changes(base)
     }
 
     fn check_changes(&self, base: &Self) -> Result<(), String> {

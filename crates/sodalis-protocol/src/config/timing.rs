@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Consortium, Epoch, LedgerTime};
+use crate::Epoch;
 
 const MIN_WINDOW_EPOCH_COUNT: u64 = 16;
 const MIN_WINDOW_SECONDS: u64 = 160;
@@ -99,19 +99,5 @@ impl Timing {
             ));
         }
         Ok(())
-    }
-}
-
-impl Consortium {
-    /// Returns the position of a ledger that ends before `next_epoch`, unless the clock is logical.
-    pub fn find_ledger_time(&self, next_epoch: Epoch) -> Option<LedgerTime> {
-        let timing = self.get_configuration(next_epoch).timing;
-        let has_entry = next_epoch > self.get_genesis().next_epoch;
-        (timing.clock == ClockKind::System).then(|| LedgerTime {
-            final_millis: if has_entry { timing.get_start_millis(next_epoch) } else { 0 },
-            next_close_millis: timing.get_close_millis(next_epoch),
-            max_step_millis: timing.vote_deadline_ms,
-            has_spare: self.get_configuration(next_epoch).groups.d.is_some(),
-        })
     }
 }

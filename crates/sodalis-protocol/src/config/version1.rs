@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use serde::{Deserialize, Serialize};
 
-use super::{ClockKind, LayoutKey};
+use super::ClockKind;
+use super::layout_key::LayoutKey;
 use crate::version2::PerGroup;
 use crate::{Digest, Epoch, GroupId, Name, PublicKey};
 

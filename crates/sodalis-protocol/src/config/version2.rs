@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use serde::{Deserialize, Serialize};
 
-use super::LayoutKey;
+use super::layout_key::LayoutKey;
 use super::version1::{Group, Member, Timing};
 use crate::version2::PerGroup;
 use crate::{Digest, Epoch, GroupId, Name};

@@ -5,12 +5,25 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LocalVote, Participation};
+use super::Participation;
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, AgreementState, Subject, Value};
 use crate::config::Proposal;
-use crate::ledger::{Contribution, Contributors, Manifest, Outcome, UnsignedEntry, Vote};
+use crate::ledger::{
+    AbortReason, Contribution, Contributors, Manifest, Outcome, UnsignedEntry, Vote,
+};
 use crate::{Digest, Name, Signed};
+
+/// A vote as the group itself records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LocalVote {
+    /// The body with this hash is durable in the group.
+    Publish {
+        body_hash: Digest,
+    },
+    Withhold,
+    Abort(AbortReason),
+}
 
 /// Verified certificates by member and submission id.
 pub type Certificates = BTreeMap<(Name, Digest), Arc<AcceptanceCertificate>>;

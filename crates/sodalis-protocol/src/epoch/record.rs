@@ -6,11 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Roster;
+use super::open_epoch::LocalVote;
 use super::version2::LegacyRecord;
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
 use crate::config::Proposal;
-use crate::ledger::{AbortReason, Entry, Manifest, Vote};
+use crate::ledger::{Entry, Manifest, Vote};
 use crate::recovery::RecoveryRecord;
 use crate::restart::FenceRecord;
 use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
@@ -131,15 +132,4 @@ impl Record {
             _ => true,
         }
     }
-}
-
-/// A vote as the group itself records it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LocalVote {
-    /// The body with this hash is durable in the group.
-    Publish {
-        body_hash: Digest,
-    },
-    Withhold,
-    Abort(AbortReason),
 }

@@ -3,7 +3,7 @@
 //! Every input is from the group's own log, so no other group can shorten the wait for a member.
 //! The exception is a member that two other groups have sealed, which this group's seal then lists too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -49,26 +49,6 @@ impl Rpc for Abstain {
     const METHOD: &'static str = "group.abstain.v1";
     const ACCESS: Access = Access::Members;
     type Response = ();
-}
-
-/// What an epoch tells a group about the members to wait for in later ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Participation {
-    pub announced: BTreeSet<Name>,
-    pub abstained: BTreeSet<Name>,
-    /// The members in the group's seal or in the decided manifest, and those whose
-    /// certificate arrived within `seal_deadline_ms`.
-    pub uploaded: BTreeSet<Name>,
-    /// Whether the wait for members ended in the group's own seal or in a decided manifest. An abort,
-    /// which another group can cause, does not count.
-    pub is_complete: bool,
-}
-
-impl Participation {
-    pub(super) fn add_contributors(&mut self, manifest: &Manifest) {
-        self.uploaded.extend(manifest.contributors.keys().cloned());
-        self.is_complete = true;
-    }
 }
 
 /// Returns how many of `member_count` members may be missing without an extension of the deadline,

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{GroupState, MAX_OPEN_EPOCH_COUNT, Roster};
-use crate::acceptance::{AcceptanceCertificate, CertificateError};
+use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{Instance, InstanceStatements, Subject};
 use crate::config::Proposal;
 use crate::ledger::{Entry, EntryApproval, Manifest, Vote};
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Digest, Epoch, GroupId, MAX_GROUP_COUNT, SignatureError, Signed};
+use crate::statement_error::StatementError;
+use crate::{Consortium, Digest, Epoch, GroupId, MAX_GROUP_COUNT, Signed};
 
 /// Every group's input, and the sender's own input and its proposed, prepared and locked values.
 const MAX_VALUE_COUNT: usize = MAX_GROUP_COUNT + 4;
@@ -79,22 +80,6 @@ impl StatementReceipt {
             conflicting_generation: None,
         }
     }
-}
-
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub enum StatementError {
-    #[error("the statement set's roster or epoch count exceeds the limits")]
-    Oversized,
-    #[error(
-        "a statement under epoch {0} is oversized, or names another epoch, group, view or hash"
-    )]
-    Misplaced(Epoch),
-    #[error("a proposed version under epoch {0} is invalid, or this node lacks its parent")]
-    InvalidVersion(Epoch),
-    #[error(transparent)]
-    Signature(#[from] SignatureError),
-    #[error(transparent)]
-    Certificate(#[from] CertificateError),
 }
 
 impl StatementSet {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::proof::{CheckpointProof, MerkleTree};
-use crate::agreement::{Certificate, Commit, Instance, Subject, Value};
+use super::proof::{CertifiedOutcome, MerkleTree};
+use super::proof_fields::CheckpointProof;
 use crate::config::{Approvals, Proposal};
 use crate::epoch::GroupState;
-use crate::ledger::{ChainHead, Entry, Manifest, Outcome, UnsignedEntry};
+use crate::ledger::{ChainHead, Entry, Outcome, UnsignedEntry};
 use crate::restart::FENCE_MARGIN_MILLIS;
 use crate::{
     Configuration, Consortium, Digest, Epoch, GroupId, GroupSet, Name, PublicKey, Signature,
@@ -26,18 +26,6 @@ pub struct Checkpoint {
     pub proposal: Option<Arc<Proposal>>,
     /// The members whose gateways the groups do not wait for.
     pub ignored_members: BTreeSet<Name>,
-}
-
-/// A decided outcome, of which somebody may have assembled and published the entry.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CertifiedOutcome {
-    /// The `Commit` certificate.
-    pub decision: Certificate,
-    /// The manifest that a result names.
-    pub manifest: Option<Arc<Manifest>>,
-    /// The version that the outcome carries.
-    pub proposal: Option<Arc<Proposal>>,
 }
 
 /// What a group holds beyond its ledger.
@@ -77,30 +65,6 @@ pub enum CheckpointError {
          of another group; see `sodalis consortium approve`"
     )]
     Approvals { received: usize, expected: usize },
-}
-
-impl CertifiedOutcome {
-    pub(super) fn get_outcome(&self) -> Outcome {
-        match (self.manifest.clone(), self.decision.value.get_body_hash()) {
-            (Some(manifest), Some(body_hash)) => Outcome::Published { manifest, body_hash },
-            (Some(manifest), None) => Outcome::Withheld { manifest },
-            (None, _) => Outcome::Failed,
-        }
-    }
-
-    pub(super) fn is_valid(&self, epoch: Epoch, consortium: &Consortium) -> bool {
-        let (value, instance) =
-            (self.decision.value, Instance { epoch, subject: Subject::Outcome });
-        let is_signed = |it: &Proposal| {
-            consortium.find_base(&it.configuration).is_some_and(|parent| it.verify(parent).is_ok())
-        };
-        !matches!(value, Value::Manifest(_))
-            && value.get_version_fingerprint()
-                == self.proposal.as_ref().map(|it| it.compute_fingerprint())
-            && self.proposal.as_deref().is_none_or(is_signed)
-            && value.get_manifest_hash() == self.manifest.as_ref().map(|it| it.compute_hash())
-            && self.decision.verify_signatures(instance, Commit, consortium).is_ok()
-    }
 }
 
 impl RecoveryReport {

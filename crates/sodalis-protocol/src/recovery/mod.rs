@@ -11,8 +11,10 @@
 
 mod checkpoint;
 mod proof;
+mod proof_fields;
 mod state;
 
-pub use checkpoint::{CertifiedOutcome, Checkpoint, CheckpointError, RecoveryReport};
-pub use proof::CheckpointProof;
+pub use checkpoint::{Checkpoint, CheckpointError, RecoveryReport};
+pub use proof::CertifiedOutcome;
+pub use proof_fields::CheckpointProof;
 pub use state::{RecoveryRecord, RecoveryState};

@@ -3,24 +3,50 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::CertifiedOutcome;
-use crate::agreement::Certificate;
-use crate::ledger::{Entry, EntryError, Outcome};
-use crate::{Consortium, Digest, GroupId, Party, SignatureError};
+use super::proof_fields::CheckpointProof;
+use crate::agreement::{Certificate, Commit, Instance, Subject, Value};
+use crate::config::Proposal;
+use crate::ledger::{Entry, EntryError, Manifest, Outcome};
+use crate::{Consortium, Digest, Epoch, Party, SignatureError};
+use std::sync::Arc;
 
-const MAX_PATH_LENGTH: usize = 64;
-
-/// Shows that an entry belongs to the checkpoint that the entry's `signatures` sign.
+/// A decided outcome, of which somebody may have assembled and published the entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct CheckpointProof {
-    /// The group that the checkpoint hands to a successor.
-    pub replaced_group: Option<GroupId>,
-    /// The siblings on the path from the entry's hash to the root.
-    pub path: Vec<Digest>,
-    /// The `Commit` certificate of a result. Operators can keep a result, but cannot create one.
-    pub decision: Option<Certificate>,
+pub struct CertifiedOutcome {
+    /// The `Commit` certificate.
+    pub decision: Certificate,
+    /// The manifest that a result names.
+    pub manifest: Option<Arc<Manifest>>,
+    /// The version that the outcome carries.
+    pub proposal: Option<Arc<Proposal>>,
 }
+
+impl CertifiedOutcome {
+    pub(super) fn get_outcome(&self) -> Outcome {
+        match (self.manifest.clone(), self.decision.value.get_body_hash()) {
+            (Some(manifest), Some(body_hash)) => Outcome::Published { manifest, body_hash },
+            (Some(manifest), None) => Outcome::Withheld { manifest },
+            (None, _) => Outcome::Failed,
+        }
+    }
+
+    pub(super) fn is_valid(&self, epoch: Epoch, consortium: &Consortium) -> bool {
+        let (value, instance) =
+            (self.decision.value, Instance { epoch, subject: Subject::Outcome });
+        let is_signed = |it: &Proposal| {
+            consortium.find_base(&it.configuration).is_some_and(|parent| it.verify(parent).is_ok())
+        };
+        !matches!(value, Value::Manifest(_))
+            && value.get_version_fingerprint()
+                == self.proposal.as_ref().map(|it| it.compute_fingerprint())
+            && self.proposal.as_deref().is_none_or(is_signed)
+            && value.get_manifest_hash() == self.manifest.as_ref().map(|it| it.compute_hash())
+            && self.decision.verify_signatures(instance, Commit, consortium).is_ok()
+    }
+}
+
+const MAX_PATH_LENGTH: usize = 64;
 
 impl CheckpointProof {
     /// Returns the hash that the operators sign.
