@@ -32,7 +32,8 @@ pub fn create_parameters() -> LayoutParameters {
 /// The cases use Boolean circuits; word gates for the words alone; and word gates for the cells too.
 #[test]
 fn findings_equal_those_of_the_reports_with_each_method() {
-    let cases = [(5, 3), (40, 4), (129, 3), (230, 3), (260, 4), (360, 4), (420, 5), (20, 9)];
+    let cases =
+        [(5, 3), (40, 4), (129, 3), (230, 3), (200, 4), (300, 4), (360, 5), (520, 6), (20, 9)];
     for (seed, (member_count, min_reporters)) in (0..).zip(cases) {
         let consortium = Consortium::new(&create_parameters(), min_reporters, seed);
         let mut reports = draw_reports(member_count, seed);
@@ -153,4 +154,15 @@ fn large_layout_keeps_scattered_and_clustered_sources() {
         let findings = consortium.merge_plaintext(&consortium.build_sketches(&reports));
         assert!(findings == compute_findings(&reports, 3), "stride={stride}");
     }
+}
+
+/// The shards are smaller than a bitmap of their cells, and all but one release nothing.
+#[test]
+fn large_layout_releases_a_single_source() {
+    let parameters = LayoutParameters::default().apply_preset(LayoutPreset::Large);
+    let (consortium, mut report) = (Consortium::new(&parameters, 3, 0), Report::default());
+    report.add_host(get_ipv4_host(7, 9), 1, Attributes::default());
+    let reports = vec![report; 3];
+    let findings = consortium.merge_both_ways(&consortium.build_sketches(&reports));
+    assert_eq!((findings.sources.len(), findings), (1, compute_findings(&reports, 3)));
 }
