@@ -7,12 +7,13 @@ use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 
 use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::flood::buckets::{TICKS_PER_EPOCH, Volume};
-use crate::flood::destinations::Destination;
-use crate::flood::feeds::MIN_WARM_UP_EPOCHS;
+use crate::flood::traffic_key::Destination;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 /// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.
 const MAX_PACKET_AGE_SECONDS: u32 = 160;
+/// The first epoch with records may be incomplete, and the second is the first whole one.
+pub(crate) const MIN_WARM_UP_EPOCHS: u32 = 2;
 /// The shortest warm-up for the kinds of traffic of which legitimate senders have much.
 const MIN_WARM_UP_SECONDS: u32 = 20;
 /// A reflector needs this part of `flood_min_sampled_packets`.
@@ -160,6 +161,8 @@ pub(crate) struct Rules {
     /// `u32::MAX` while that rule does not apply.
     pub scan_min_service_addresses: u32,
     pub scan_used_space: bool,
+    /// `slow_scan_window_seconds`, or 0 while that rule is off.
+    pub slow_window_epochs: u32,
     flood_min_sampled_packets: u32,
     /// The time constant of the baselines, or 0 without them.
     pub baseline_epochs: u32,
@@ -206,6 +209,7 @@ impl Rules {
                 .filter(|_| policy.scan_min_probes.is_none())
                 .unwrap_or(u32::MAX),
             scan_used_space: consortium.scan_used_space,
+            slow_window_epochs: count_epochs(consortium.slow_scan_window_seconds),
             baseline_epochs: count_epochs(consortium.flood_baseline_seconds),
             flood_noise_packets: consortium.flood_noise_packets_per_second as f64
                 * f64::from(epoch_seconds),
@@ -281,10 +285,12 @@ impl Rules {
     /// Returns the part of the memory limit for one of the structures of one address family.
     pub fn get_budget_bytes(&self, structure: Structure) -> usize {
         // Each family has half of the limit. Its parts are fixed, so that no table's contents change the
-        // capacity of another, and they add up to 94% of that half.
-        self.memory_limit_bytes
-            / 2
+        // capacity of another, and they add up to 94% of what the slow scan window leaves.
+        let family_bytes = self.memory_limit_bytes / 2;
+        let slow_bytes = if self.slow_window_epochs > 0 { family_bytes / 4 } else { 0 };
+        (family_bytes - slow_bytes)
             / match structure {
+                Structure::SlowWindow => return slow_bytes,
                 Structure::Destinations => 5,
                 Structure::Rows | Structure::FloodRows => 6,
                 Structure::Window | Structure::UsedSpace => 8,
@@ -299,6 +305,7 @@ impl Rules {
 pub(crate) enum Structure {
     Rows,
     Window,
+    SlowWindow,
     Destinations,
     FloodRows,
     HeldVotes,
