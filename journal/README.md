@@ -24,6 +24,10 @@ An entry describes the product as it was when the entry was written, so a later 
 - [A kind for each host](host-roles.md)
 - [Checks against sweeps](sweep-checks.md)
 - [Uploading to, and evaluating with, four groups](four-group-evaluation.md)
+- [A compact root for large consortia](compact-root.md)
+- [The threshold for many members](min-reporters.md)
+- [Thresholds above 3 in the linear merge](multilinear-threshold.md)
+- [Five groups that withstand two](five-groups.md)
 
 ### Agreement, configuration and recovery
 
@@ -59,6 +63,8 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Stalls on the network](network-stalls.md)
 - [An aggregator's CPU time outside the circuits](wake-ups.md)
 - [jemalloc instead of mimalloc](allocator.md)
+- [Parity instead of the standby's copy](parity.md)
+- [Long round trips](long-round-trips.md)
 
 ### Flows and collectors
 
@@ -83,6 +89,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Floods as an excess over a baseline](flood-baselines.md)
 - [Telling floods from surges by lengths, flows and crowds](flood-signs.md)
 - [The close in the baselines' warm-up](warm-up-close.md)
+- [Slow scanners](slow-scans.md)
 
 ### Privacy
 
@@ -101,6 +108,10 @@ An entry describes the product as it was when the entry was written, so a later 
 - [API clients and the submission](api-limits.md)
 - [Speed of `verify` and the HTTP API](interface-speed.md)
 - [Own floods and their receivers](own-floods-and-receivers.md)
+
+### Installation and upgrades
+
+- [Independent upgrades](independent-upgrades.md)
 
 ### Tests
 
@@ -138,3 +149,4 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
 - [Bugs that fault tests found](fault-bugs.md)
 - [Failures in the simulation's sweeps](seed-failures.md)
+- [Four groups on separate machines](four-groups-on-machines.md)

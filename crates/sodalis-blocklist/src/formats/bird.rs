@@ -3,7 +3,9 @@
 
 use std::io::{self, Write};
 
-use super::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports, write_header};
+use super::common::{
+    IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports, write_header,
+};
 use crate::{Blocklist, FormatContext};
 
 /// NO_EXPORT (RFC 1997).

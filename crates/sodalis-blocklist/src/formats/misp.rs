@@ -9,7 +9,7 @@ use serde::Serialize;
 use sodalis_protocol::Digest;
 use uuid::Uuid;
 
-use super::{FormatContext, Sequence, format_address_or_prefix, write_json};
+use super::common::{FormatContext, Sequence, format_address_or_prefix, write_json};
 use crate::{Action, Blocklist, BlocklistEntry, BlocklistSummary};
 
 /// An event without its attributes. Its `uuid` depends only on the member, so MISP updates it.

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use super::{FormatContext, IpVersion, format_address_or_prefix, write_header};
+use super::common::{FormatContext, IpVersion, format_address_or_prefix, write_header};
 use crate::Blocklist;
 use crate::snapshot::count_remaining_seconds;
 

@@ -15,7 +15,7 @@ use sodalis_sketch::Kind;
 pub use self::filter::DecisionFilter;
 pub use self::log::{DELETION_RETENTION_SECONDS, DecisionLog, MAX_LAPSED_BAN_COUNT, SentBan};
 pub use self::stream::{BouncerKind, Delivery, Poll};
-use super::{Sequence, format_address_or_prefix};
+use super::common::{Sequence, format_address_or_prefix};
 use crate::snapshot::count_remaining_seconds;
 use crate::{Action, Blocklist, BlocklistEntry};
 

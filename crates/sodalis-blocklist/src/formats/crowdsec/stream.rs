@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::log::{Ban, Change, REPEAT_SECONDS};
 use super::{Decision, DecisionFilter, DecisionLog};
-use crate::formats::Sequence;
+use crate::formats::common::Sequence;
 
 /// How a bouncer treats a decision for a value that it already holds. The first two kinds apply
 /// `deleted` before `new`; the others may apply them in the opposite order.

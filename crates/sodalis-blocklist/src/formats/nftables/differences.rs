@@ -16,7 +16,7 @@ use ipnet::IpNet;
 use super::changes::{Change, Element, LoadedSets, Operation, SetId};
 use super::rules::{RULES, Rule};
 use super::{TABLE, write_additions, write_script};
-use crate::formats::{IpVersion, write_header};
+use crate::formats::common::{IpVersion, write_header};
 use crate::{Blocklist, FormatContext};
 
 const GENERATION_NAMES: [&str; 2] = ["a", "b"];

@@ -15,7 +15,7 @@ use jiff::Timestamp;
 
 pub use self::differences::NftablesDifferences;
 use self::rules::RULES;
-use super::{FormatContext, write_header};
+use super::common::{FormatContext, write_header};
 use crate::Blocklist;
 use crate::snapshot::count_remaining_seconds;
 

@@ -7,7 +7,9 @@ use std::sync::LazyLock;
 use sodalis_sketch::Vector;
 
 use super::TABLE;
-use crate::formats::{IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports};
+use crate::formats::common::{
+    IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports,
+};
 use crate::{Action, BlocklistEntry, BlocklistSummary, FormatContext};
 
 pub struct Rule {
