@@ -4,6 +4,11 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sodalis_collector::ClockAccuracy;
+use sodalis_collector::link::{
+    FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions, Heartbeat,
+    PushCounts, PushFrame,
+};
 use sodalis_net::{CallError, Caller, Router};
 use sodalis_protocol::Name;
 use sodalis_protocol::rpc::decode_message;
@@ -11,16 +16,17 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::collectors::CollectorTable;
-use super::messages::{
-    FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushCounts, PushFrame,
-};
-use crate::ClockAccuracy;
 
 pub(super) fn add_routes(router: &mut Router, shared: &Arc<Shared>) {
     router.add_route(shared, |shared, caller, frame| ready(shared.handle_frame(caller, frame)));
     router.add_route(shared, |shared, caller, beat| ready(shared.handle_heartbeat(caller, beat)));
     router.add_route(shared, |shared, _, GetAssignment| {
         ready(Ok((shared.incarnation, shared.assignment.lock().clone())))
+    });
+    router.add_route(shared, |shared, _, GetSourceChanges { incarnation, known_version }| {
+        let version = shared.assignment.lock().version;
+        let changes = shared.source_changes.lock().list_changes(known_version, version);
+        ready(Ok(changes.filter(|_| incarnation == shared.incarnation)))
     });
     router.add_route(shared, |shared, _, GetVersions { known_version }| {
         ready(Ok(shared.consortium.borrow().get_next_versions(known_version).to_vec()))
