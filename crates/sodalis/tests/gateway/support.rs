@@ -12,11 +12,11 @@ use ipnet::IpNet;
 use prometheus_client::registry::Registry;
 use serde_json::Value;
 use sodalis_collector::Collector;
-use sodalis_collector::intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_gateway::http::{ApiTokens, serve_api};
 use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
 use sodalis_host::SystemHost;
+use sodalis_intake::{ClosedEpoch, Intake, IntakeParameters};
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::time::{LocalTime, TimeReport};
 use sodalis_net::{CallError, Client, Message, Peer, Request, Router, Transport};
@@ -119,7 +119,7 @@ pub struct TestGateway {
     pub keys: TestConsortium,
     pub intake: Intake,
     gateway: Arc<Gateway>,
-    pub frontend: Arc<Frontend>,
+    frontend: Arc<Frontend>,
     consortium: watch::Sender<Arc<Consortium>>,
     /// The newest epoch that this instance has been given with findings.
     published_epoch: AtomicU64,

@@ -4,13 +4,13 @@
 //! Collectors label counts with the epoch in which their records arrived. The counts wait in a
 //! queue until that epoch is the open one, and a background task then feeds them to the detector.
 //! An epoch closes when every running collector has confirmed it, and all its counts are merged.
+//!
+//! The integration tests of `sodalis-collector` cover both ends of the link, and so this crate.
 
 mod collector_file;
 mod collectors;
 mod merge_tasks;
 mod merger;
-mod messages;
-mod queue;
 mod service;
 mod window_file;
 mod window_log;
@@ -29,6 +29,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+use sodalis_collector::link::{BatchQueue, ChangeLog, ListenerWatermarks, SourceChanges};
+use sodalis_collector::{
+    Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, MAX_TEMPLATE_DELAY,
+    SavedFile, TrafficTotals, WatchedSources, register_health_metrics,
+};
 use sodalis_detect::{Counts, EpochReport, Evidence, MemberSettings, SettingsError};
 use sodalis_host::Host;
 use sodalis_net::Router;
@@ -42,22 +47,10 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::{CollectorStatus, RemovalError};
-pub use messages::{CollectorState, PushCounts};
-pub(crate) use messages::{
-    FrameReceipt, GatewayState, GetAssignment, GetVersions, Heartbeat, PushFrame,
-};
-pub(crate) use queue::{BatchQueue, get_batch_size};
 
 use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
 use self::merger::Merger;
-use crate::loss_monitor::MAX_TEMPLATE_DELAY;
-use crate::progress::ListenerWatermarks;
-use crate::saved_file::SavedFile;
-use crate::{
-    Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, TrafficTotals,
-    register_health_metrics,
-};
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
@@ -111,6 +104,7 @@ struct Shared {
     start_time: Instant,
     timing: Timing,
     assignment: Mutex<Arc<Assignment>>,
+    source_changes: Mutex<ChangeLog>,
     traffic: Mutex<TrafficTotals>,
     member: watch::Sender<MemberSettings>,
     queue: Mutex<BatchQueue>,
@@ -177,6 +171,7 @@ impl Intake {
             clock,
             timing,
             assignment: Mutex::new(Arc::new(assignment)),
+            source_changes: Mutex::default(),
             traffic: Mutex::default(),
             member,
             queue: Mutex::new(BatchQueue::new(MAX_QUEUE_BYTES)),
@@ -314,9 +309,20 @@ impl Intake {
     /// Makes the collectors measure all traffic, and the part of it from `prefixes`. It indexes
     /// them on the calling thread, so that a large blocklist never delays a sketch.
     pub fn set_watched_sources(&self, prefixes: Vec<IpNet>) {
-        let watched_sources = Some(Arc::new(prefixes.into()));
+        let (sources, old) =
+            (WatchedSources::from(prefixes), self.shared.assignment.lock().clone());
+        let changes = (old.watched_sources.as_ref())
+            .map(|old| SourceChanges::new(old.get_prefixes(), sources.get_prefixes()));
         let mut assignment = self.shared.assignment.lock();
         let version = assignment.version + 1;
+        if let Some(changes) = changes.filter(|_| assignment.version == old.version) {
+            self.shared.source_changes.lock().add_changes(
+                version,
+                changes,
+                sources.get_prefixes().len(),
+            );
+        }
+        let watched_sources = Some(Arc::new(sources));
         *assignment =
             Arc::new(Assignment { version, watched_sources, ..Assignment::clone(&assignment) });
     }
