@@ -12,9 +12,12 @@ use crate::context::NodeContext;
 
 /// Returns how long an evaluator may make no progress before it loses its shards.
 pub fn compute_stall_timeout(context: &NodeContext) -> Duration {
-    let member_count =
-        context.get_consortium().get_max_member_count(context.get_wall_epoch()) as u32;
-    COUNTERPART_TIMEOUT + STALLED_EVALUATION_DELAY_PER_MEMBER * member_count
+    let (consortium, epoch) = (context.get_consortium(), context.get_wall_epoch());
+    let member_count = consortium.get_max_member_count(epoch) as u32;
+    // Another node must have time to evaluate the shards.
+    let limit =
+        Duration::from_millis(consortium.get_configuration(epoch).timing.vote_deadline_ms / 4);
+    COUNTERPART_TIMEOUT + limit.min(STALLED_EVALUATION_DELAY_PER_MEMBER * member_count)
 }
 
 /// Adds to `observations` the stalls that `detector` has found by `now`.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use sodalis_net::timeouts::COUNTERPART_TIMEOUT;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{GroupState, NodeProgress};
+use tokio::time::Instant;
 
 use super::speed::ByteCounter;
 use crate::task_monitor::TaskMonitor;
@@ -22,6 +23,7 @@ const TRANSFER_NANOS_PER_BYTE: u64 = 8;
 pub struct EvaluationProgress {
     /// The hellos and circuit messages that this node has exchanged, and its answered fetches.
     step_count: AtomicU64,
+    last_step_time: Mutex<Option<Instant>>,
     /// The shards of open epochs whose findings have reached this node.
     reported_shards: Mutex<BTreeSet<(Epoch, usize)>>,
     pub computations: TaskMonitor,
@@ -32,6 +34,11 @@ pub struct EvaluationProgress {
 impl EvaluationProgress {
     pub fn record_step(&self) {
         self.step_count.fetch_add(1, Ordering::Relaxed);
+        *self.last_step_time.lock() = Some(Instant::now());
+    }
+
+    pub fn find_last_step_time(&self) -> Option<Instant> {
+        *self.last_step_time.lock()
     }
 
     pub fn create_report(&self) -> NodeProgress {

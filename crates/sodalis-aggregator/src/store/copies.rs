@@ -38,23 +38,30 @@ impl Rpc for StoreCopy {
 /// Waits until no upload has arrived for so long that copies delay neither uploads nor gates.
 pub async fn wait_until_stalled(context: &NodeContext, shares: &EpochShares) {
     // A logical clock advances only after the receipts.
-    while context.get_consortium().get_latest().timing.clock == ClockKind::System {
-        let state = context.replica.get_state();
-        let open = state.get_open_epochs().get(&shares.epoch);
-        let seal_delay = STALLED_SEAL_DELAY + context.compute_load_allowance();
-        let delay = open.and_then(|open| open.manifest.as_ref()).map_or(seal_delay, |it| {
-            let delay = STALLED_EVALUATION_DELAY_PER_MEMBER * it.contributors.len() as u32;
-            // The copies must be complete before the vote deadline.
-            let timing = context.get_consortium().get_configuration(shares.epoch).timing;
-            STALLED_EVALUATION_DELAY + delay.min(Duration::from_millis(timing.vote_deadline_ms / 3))
-        });
-        let stall_time = shares.get_last_transfer_time() + delay;
-        if stall_time <= Instant::now() {
-            return;
-        }
-        drop(state);
+    while context.get_consortium().get_latest().timing.clock == ClockKind::System
+        && let stall_time = compute_stall_time(context, shares)
+        && stall_time > Instant::now()
+    {
         sleep_until(stall_time).await;
     }
+}
+
+fn compute_stall_time(context: &NodeContext, shares: &EpochShares) -> Instant {
+    let (state, allowance) = (context.replica.get_state(), context.compute_load_allowance());
+    let transfer_time = shares.get_last_transfer_time();
+    let open = state.get_open_epochs().get(&shares.epoch);
+    let Some(manifest) = open.and_then(|open| open.manifest.as_ref()) else {
+        return transfer_time + STALLED_SEAL_DELAY + allowance;
+    };
+    let timing = context.get_consortium().get_configuration(shares.epoch).timing;
+    let vote_deadline = Duration::from_millis(timing.vote_deadline_ms);
+    let member_delay = STALLED_EVALUATION_DELAY_PER_MEMBER * manifest.contributors.len() as u32;
+    let stall_time = transfer_time + STALLED_EVALUATION_DELAY + member_delay.min(vote_deadline / 3);
+    // A large consortium's copies would slow an evaluation that is overloaded, but still advances.
+    let step_time = context.progress.find_last_step_time().filter(|_| !allowance.is_zero());
+    step_time.map_or(stall_time, |time| {
+        (time + 2 * allowance).min(transfer_time + vote_deadline * 2 / 3).max(stall_time)
+    })
 }
 
 impl ShareStore {
