@@ -26,6 +26,7 @@ mod process;
 mod results;
 mod scheduler;
 mod slots;
+mod submission_input;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -60,7 +61,7 @@ pub use process::{
 };
 pub use results::EpochSummary;
 use results::ResultSlot;
-pub use scheduler::{ReportSource, SubmissionSettings};
+pub use submission_input::{ReportSource, SubmissionSettings};
 
 const MAX_RECORD_REMOVAL_INTERVAL: Duration = Duration::from_secs(3600);
 

@@ -5,53 +5,21 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use sodalis_intake::ClosedEpoch;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::config::Timing;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::Gateway;
 use super::abstention::AbstentionCause;
+use crate::submission_input::ReportSource;
 
 /// The filler is built this fraction of an epoch before the close, when no upload is running.
 const PREPARATION_LEAD_DIVISOR: u64 = 4;
 /// Of the epochs that closed before the time was known, this many get an abstention.
 const MAX_MISSED_EPOCH_COUNT: usize = 64;
-
-/// Supplies what the member reports.
-#[async_trait::async_trait]
-pub trait ReportSource: Send + Sync + 'static {
-    /// Returns the votes of exactly the records of `epoch` and its window, however long that takes.
-    /// Called after the close of `epoch`, one call at a time. A gateway that is behind skips epochs.
-    async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch;
-}
-
-/// The `[submission]` table.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct SubmissionSettings {
-    /// Raises the consortium's `upload_offset_ms`, for a host that needs longer for its sketch.
-    pub upload_offset_ms: Option<u64>,
-    /// The link rate of the groups' nodes, for which a large consortium staggers its uploads.
-    pub node_mbit_per_second: Option<NonZeroU32>,
-    /// Accepts an offset or a rate with which every upload misses the seal. Off by default, because
-    /// the member then never contributes. For fault tests.
-    pub allow_late_upload: bool,
-    /// The gateway's `upload_mbit_per_second`, which is a key outside this table.
-    #[serde(skip)]
-    pub upload_mbit_per_second: Option<NonZeroU32>,
-}
-
-impl SubmissionSettings {
-    pub(super) fn get_offset_millis(&self, timing: &Timing) -> u64 {
-        timing.upload_offset_ms.max(self.upload_offset_ms.unwrap_or(0))
-    }
-}
 
 type CloseRequest = (Epoch, oneshot::Sender<ClosedEpoch>);
 

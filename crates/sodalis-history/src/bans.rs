@@ -2,15 +2,15 @@
 
 use anyhow::Result;
 use jiff::{SignedDuration, Timestamp};
-use redb::{ReadTransaction, ReadableTable, WriteTransaction};
+use redb::{ReadTransaction, ReadableTable};
 use sodalis_blocklist::{
     BlocklistSettings, DELETION_RETENTION_SECONDS, MAX_LAPSED_BAN_COUNT, SentBan,
 };
 
+use crate::Store;
 use crate::addresses::widen_to_source;
 use crate::events::Tracker;
-use crate::tables::{WITHDRAWN_BANS, decode_rows, encode_rows};
-use crate::{EventId, Store};
+use crate::tables::{WITHDRAWN_BANS, decode_rows};
 
 /// Bounds the work of recovering lost bans from the address history at about a second.
 const MAX_RECOVERED_ROW_COUNT: usize = 1 << 20;
@@ -48,22 +48,6 @@ impl Store {
             Ok(bans)
         })
     }
-}
-
-/// Adds `bans`, and deletes those that expired long before `now`.
-pub fn write_withdrawn_bans(
-    transaction: &WriteTransaction,
-    bans: &[SentBan],
-    last_id: EventId,
-    now: Timestamp,
-) -> Result<()> {
-    if let Some(expiry_second) = bans.iter().map(|ban| ban.expiry_second).max() {
-        let mut table = transaction.open_table(WITHDRAWN_BANS)?;
-        table.retain_in(..(now.as_second() - DELETION_RETENTION_SECONDS, 0), |_, _| false)?;
-        // The bans that expired during a long stop are kept as long as those that expire now.
-        table.insert((expiry_second.max(now.as_second()), last_id), &*encode_rows(bans)?)?;
-    }
-    Ok(())
 }
 
 /// Returns all that have not expired at `now`, and the newest of the others.

@@ -9,12 +9,13 @@ use redb::{ReadTransaction, ReadableDatabase, WriteTransaction};
 use sodalis_host::{Disk, is_database_corruption};
 use tokio::sync::watch;
 
-use crate::migration::{FORMAT_KEY, FORMAT_VERSION, migrate_database};
-use crate::tables::{METADATA, read_metadata, write_metadata};
-use crate::{SNAPSHOT_FILE, Store};
+use crate::SNAPSHOT_FILE;
+use crate::migration::migrate_database;
+use crate::tables::{
+    CACHE_BYTES, FORMAT_KEY, FORMAT_VERSION, METADATA, read_metadata, write_metadata,
+};
 
-const PATH: &str = Store::FILE_NAME;
-pub(crate) const CACHE_BYTES: usize = 16 << 20;
+pub(crate) const PATH: &str = "events-v1.redb";
 const COMMIT_COUNT_KEY: &str = "commit count";
 
 pub(crate) struct Database {

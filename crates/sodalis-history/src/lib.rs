@@ -17,6 +17,8 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod trends;
+mod updates;
+mod withdrawn_bans;
 
 pub use addresses::{
     AddressHistory, AddressIndex, DailyReleases, PrefixReleases, RangeReleases, ReleaseCounts,
@@ -28,10 +30,11 @@ pub use events::{
 };
 pub use own_reports::{ListValue, OwnReports};
 pub use snapshot::{SNAPSHOT_FILE, save_snapshot};
-pub use store::{EpochFindings, EpochUpdate, ListUpdate, Position, Store, Update};
+pub use store::{Position, Store, Update};
 pub use trends::{
     Dimension, Point, Ranking, RankingOrder, RankingRow, Series, Step, Subject, Totals, Trends,
 };
+pub use updates::{EpochFindings, EpochUpdate, ListUpdate};
 
 /// Merges `additions` into `rows`. Both are in ascending order of key, without repetition.
 fn merge_sorted<K: Ord + Copy, V: Copy>(

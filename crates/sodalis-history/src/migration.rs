@@ -10,15 +10,13 @@ use sodalis_host::{Disk, ignore_not_found, is_database_corruption};
 use sodalis_protocol::{Digest, Epoch};
 use sodalis_sketch::{FlagSet, Kind, Service, Vector};
 
-use crate::addresses::{EPOCHS_KEY, MISSING_EPOCHS_KEY, SegmentWriter, StoredEvidence};
-use crate::bans::write_withdrawn_bans;
-use crate::database::CACHE_BYTES;
-use crate::tables::{ALL_TABLES, METADATA, decode_rows, write_metadata, write_sequence};
+use crate::addresses::{SegmentWriter, StoredEvidence};
+use crate::tables::{
+    ALL_TABLES, CACHE_BYTES, EPOCHS_KEY, FORMAT_KEY, FORMAT_VERSION, METADATA, MISSING_EPOCHS_KEY,
+    decode_rows, write_metadata, write_sequence,
+};
+use crate::withdrawn_bans::write_withdrawn_bans;
 use crate::{ReleaseCounts, events, own_reports};
-
-/// Absent in format 1, and in a new file.
-pub const FORMAT_KEY: &str = "format";
-pub const FORMAT_VERSION: u32 = 3;
 
 const HISTORY_FILE: &str = "history-v1.redb";
 const OWN_REPORTS_FILE: &str = "own-reports-v1";

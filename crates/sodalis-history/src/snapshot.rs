@@ -10,10 +10,7 @@ use jiff::Timestamp;
 use redb::ReadTransaction;
 use sodalis_host::{Disk, ignore_not_found};
 
-use crate::database::CACHE_BYTES;
-use crate::migration::FORMAT_VERSION;
-use crate::store::CREATION_TIME_KEY;
-use crate::tables::{ALL_TABLES, write_metadata};
+use crate::tables::{ALL_TABLES, CACHE_BYTES, CREATION_TIME_KEY, FORMAT_VERSION, write_metadata};
 
 /// In a backup. A gateway that starts without a database takes this file for it.
 pub const SNAPSHOT_FILE: &str = "snapshot.redb";

@@ -6,24 +6,20 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::WriteTransaction;
-use sodalis_blocklist::{Blocklist, Enrichment, Evidence, StoredEntry};
+use sodalis_blocklist::StoredEntry;
 use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
-use sodalis_sketch::{Activity, Source};
 
 use crate::addresses::DueSegment;
 use crate::database::Database;
 use crate::events::Tracker;
-use crate::tables::{read_metadata, write_metadata};
+use crate::tables::{CREATION_TIME_KEY, read_metadata, write_metadata};
+use crate::updates::{EpochUpdate, ListUpdate};
 use crate::{AddressIndex, EventId, EventLog, OwnFloodUpdate, OwnReports, Trends, snapshot};
-
-/// When the file system created the file in which the store was last used.
-pub(crate) const CREATION_TIME_KEY: &str = "creation time";
 
 pub struct Store {
     pub events: EventLog,
@@ -64,38 +60,6 @@ pub struct Update<'a> {
     pub list: Option<ListUpdate<'a>>,
 }
 
-#[derive(Clone, Copy)]
-pub struct EpochUpdate<'a> {
-    /// The epoch after the previous update's. If it precedes `epoch`, the ledger has a gap.
-    pub expected_epoch: Epoch,
-    pub epoch: Epoch,
-    pub findings: EpochFindings<'a>,
-}
-
-#[derive(Clone, Copy)]
-pub enum EpochFindings<'a> {
-    Published {
-        sources: &'a [Source],
-        activity: &'a Activity,
-        enrichment: &'a Enrichment,
-        own_sources: &'a [(IpNet, Evidence)],
-        first_unexpired_epoch: Epoch,
-    },
-    /// The epoch is published, but nobody retains its findings.
-    Unavailable,
-    /// The epoch is failed or withheld.
-    Absent,
-}
-
-#[derive(Clone, Copy)]
-pub struct ListUpdate<'a> {
-    pub blocklist: &'a Blocklist,
-    /// The first epoch that `blocklist` does not cover.
-    pub next_epoch: Epoch,
-    /// `None` for the current list. For the list of a missed epoch, it is that epoch's close.
-    pub past_time: Option<Timestamp>,
-}
-
 impl Position {
     fn new(Tracker { progress, .. }: &Tracker, generation: u64) -> Self {
         Self {
@@ -108,7 +72,7 @@ impl Position {
 
 impl Store {
     /// In the data directory. The name dates from when the file had only the events.
-    pub const FILE_NAME: &str = "events-v1.redb";
+    pub const FILE_NAME: &str = crate::database::PATH;
 
     pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
         let database = Arc::new(Database::new(disk));

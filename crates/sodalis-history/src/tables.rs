@@ -8,6 +8,20 @@ use serde::de::DeserializeOwned;
 
 use crate::EventId;
 
+pub(crate) const CACHE_BYTES: usize = 16 << 20;
+
+pub(crate) const EPOCHS_KEY: &str = "epochs";
+
+pub(crate) const MISSING_EPOCHS_KEY: &str = "missing epochs";
+
+/// When the file system created the file in which the store was last used.
+pub(crate) const CREATION_TIME_KEY: &str = "creation time";
+
+/// Absent in format 1, and in a new file.
+pub const FORMAT_KEY: &str = "format";
+
+pub const FORMAT_VERSION: u32 = 3;
+
 const COMPRESSION_LEVEL: i32 = 1;
 const MAX_PREALLOCATED_BYTES: u64 = 16 << 20;
 const SEQUENCE_CHUNK_LENGTH: usize = 8192;

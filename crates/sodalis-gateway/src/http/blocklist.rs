@@ -17,7 +17,7 @@ use sodalis_blocklist::{
 use sodalis_protocol::Digest;
 use tokio::sync::Mutex;
 
-use super::Api;
+use super::api::{Api, LOAD_TIMEOUT, OMITTED_HEADER};
 use super::budget::SharedValues;
 use super::error::{ApiError, ApiResult};
 use super::rendering::{Rendering, SharedRendering};
@@ -26,15 +26,9 @@ use super::search::{Filter, FilteredQuery, PageQuery};
 use crate::Frontend;
 use crate::blocklist::AllowlistError;
 
-/// How long a request waits for a restarted gateway's list. A bouncer exits if its first one fails.
-pub const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
-
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const LOADING_MESSAGE: &str = "the gateway is still reading its ledger, or catching up";
-
-/// The header with the number of entries that exceed `max_entries`.
-pub const OMITTED_HEADER: &str = "sodalis-omitted";
 
 #[derive(Default)]
 pub struct SharedRenderings {

@@ -12,8 +12,7 @@ use axum::response::{IntoResponse, Response};
 use sodalis_blocklist::{Blocklist, BouncerKind, DecisionFilter, DecisionLog, Delivery, Poll};
 use tokio::time::Instant;
 
-use super::Api;
-use super::blocklist::OMITTED_HEADER;
+use super::api::{Api, OMITTED_HEADER};
 use super::error::{ApiError, ApiResult};
 use super::rendering::{Rendering, SharedRendering};
 use super::response_cache::ResponseCache;

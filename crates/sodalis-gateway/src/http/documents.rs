@@ -10,16 +10,43 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sodalis_blocklist::Enrichment;
+use sodalis_blocklist::{Enrichment, Evidence, Origin};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult};
 use zstd::bulk::Compressor;
 
-use super::Api;
+use super::api::Api;
 use super::error::{ApiError, ApiResult};
 use super::search::Filter;
-use super::sources::write_sources_csv;
 use super::streaming::BodySender;
+
+pub fn write_sources_csv(
+    output: &mut impl Write,
+    result: &EpochResult,
+    filter: &Filter,
+    enrichment: &Enrichment,
+) -> io::Result<()> {
+    write!(output, "epoch,prefix,hosts,{}", Evidence::CSV_HEADER)?;
+    if enrichment.is_configured() {
+        write!(output, ",{}", Origin::CSV_HEADER)?;
+    }
+    write!(output, "\r\n")?;
+    let mut find_origin = enrichment.create_lookup();
+    for source in filter.select_range(&result.sources, |source| source.prefix) {
+        let evidence = Evidence::from(source);
+        if filter.policy.matches_evidence(&evidence)
+            && let origin = find_origin(source.prefix)
+            && filter.policy.matches_origin(origin)
+        {
+            let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
+            write!(output, "{},{},{hosts},", result.epoch, source.prefix)?;
+            evidence.write_csv_columns(output)?;
+            origin.map_or(Ok(()), |origin| origin.write_csv_columns(output))?;
+            write!(output, "\r\n")?;
+        }
+    }
+    Ok(())
+}
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// A result of 260,000 sources has 50 MB of JSON, and takes about 2 MB of this limit.

@@ -10,8 +10,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::Entry;
 use tokio::time::{Instant, timeout};
 
-use super::Api;
-use super::blocklist::LOAD_TIMEOUT;
+use super::api::{Api, LOAD_TIMEOUT};
 use super::documents::{Document, DocumentFormat};
 use super::error::{ApiError, ApiResult};
 use super::streaming::{

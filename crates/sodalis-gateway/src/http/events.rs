@@ -8,10 +8,8 @@ use axum::response::Response;
 use jiff::Timestamp;
 use serde::Deserialize;
 use sodalis_history::{EventBatch, EventCursor, EventId, EventLog, EventType};
-use tokio::time::timeout;
 
-use super::Api;
-use super::blocklist::LOAD_TIMEOUT;
+use super::api::{Api, wait_for_log};
 use super::error::{ApiError, ApiResult};
 use super::search::parse_time_parameter;
 use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
@@ -111,11 +109,6 @@ impl EventReader {
         (self.cursor, batch) = self.feed.use_log(read).await?;
         Ok(batch)
     }
-}
-
-pub(super) async fn wait_for_log(feed: &EventFeed) -> ApiResult<()> {
-    let catch_up = timeout(LOAD_TIMEOUT, feed.wait_until_current()).await;
-    catch_up.map_err(|_| ApiError::from_unavailability("the event log is catching up"))
 }
 
 fn describe_gap(position: String) -> ApiError {

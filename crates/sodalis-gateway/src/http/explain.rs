@@ -17,8 +17,7 @@ use sodalis_protocol::{Digest, Epoch, GroupId};
 use sodalis_sketch::{Findings, Kind, Source, Vector};
 use tokio::time::timeout;
 
-use super::Api;
-use super::blocklist::LOAD_TIMEOUT;
+use super::api::{Api, LOAD_TIMEOUT};
 use super::error::{ApiError, ApiResult};
 use crate::clock::convert_to_timestamp;
 use crate::results::ResultError;

@@ -4,6 +4,7 @@
 //! [`accept_connections`], `budget` and `documents` bound their memory.
 
 mod access;
+mod api;
 mod assets;
 mod blocklist;
 mod bouncers;
@@ -46,25 +47,11 @@ pub use access::{ApiToken, ApiTokens};
 pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
 use crate::{Frontend, Gateway};
+use api::Api;
 
 /// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
 /// for the allowlist, and one for the bouncers.
 const MAX_BLOCKING_THREAD_COUNT: usize = 3;
-
-/// The state of the handlers.
-#[derive(Clone)]
-struct Api {
-    frontend: Arc<Frontend>,
-    budget: budget::Budget,
-    documents: Arc<documents::DocumentCache>,
-    renderings: Arc<blocklist::SharedRenderings>,
-    bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
-    event_summary: Arc<tokio::sync::Mutex<timeline::EventSummary>>,
-    /// Admits one address lookup at a time, because each may read many results.
-    lookup_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Admits one snapshot at a time, because each has a thread and keeps old pages in use.
-    snapshot_lock: Arc<tokio::sync::Mutex<()>>,
-}
 
 impl FromRef<Api> for Arc<Frontend> {
     fn from_ref(api: &Api) -> Self {

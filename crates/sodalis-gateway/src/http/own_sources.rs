@@ -9,7 +9,7 @@ use sodalis_history::{PrefixReleases, RangeReleases};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, FlagSet};
 
-use super::Api;
+use super::api::Api;
 use super::error::{ApiError, ApiResult};
 use super::explain::use_history;
 use super::search::{FilteredQuery, parse_time_parameter};

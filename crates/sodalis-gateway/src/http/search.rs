@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use axum::extract::{FromRequestParts, Request};
+use axum::extract::{FromRef, FromRequestParts, Request};
 use axum::http::request::Parts;
 use ipnet::IpNet;
 use jiff::Timestamp;
@@ -14,9 +15,8 @@ use sodalis_blocklist::{
 };
 use sodalis_sketch::{Kind, Service, Vector};
 
-use super::Api;
 use super::error::{ApiError, ApiResult};
-use crate::Gateway;
+use crate::{Frontend, Gateway};
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
 const MAX_PAGE_LENGTH: usize = 1000;
@@ -80,10 +80,13 @@ enum Order {
     Weight,
 }
 
-impl<T: DeserializeOwned> FromRequestParts<Api> for FilteredQuery<T> {
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T>
+where
+    Arc<Frontend>: FromRef<S>,
+{
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, api: &Api) -> ApiResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         fn parse_pairs<T: DeserializeOwned>(pairs: Vec<&str>) -> ApiResult<T> {
             serde_urlencoded::from_str(&pairs.join("&")).map_err(ApiError::from_invalid_request)
         }
@@ -107,8 +110,10 @@ impl<T: DeserializeOwned> FromRequestParts<Api> for FilteredQuery<T> {
             exclude_tags: Vec::from_iter(query.exclude_tag),
             ..OutputPolicy::default()
         };
-        (policy.check_enrichment(&api.frontend.blocklist.get_policy().enrichment.settings))
-            .map_err(ApiError::from_invalid_request)?;
+        (policy.check_enrichment(
+            &Arc::<Frontend>::from_ref(state).blocklist.get_policy().enrichment.settings,
+        ))
+        .map_err(ApiError::from_invalid_request)?;
         Ok(Self(Filter { range: query.search, policy }, parse_pairs(other_pairs)?))
     }
 }

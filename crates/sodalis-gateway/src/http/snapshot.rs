@@ -4,7 +4,7 @@
 use axum::extract::State;
 use axum::response::Response;
 
-use super::Api;
+use super::api::Api;
 use super::error::{ApiError, ApiResult};
 use super::rendering::send_from_thread;
 use super::streaming::stream_response;

@@ -1,21 +1,19 @@
 //! `/v1/epochs/{epoch}/sources`: a page of one result's sources, or all matches as CSV.
 
-use std::io::{self, Write};
-
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use sodalis_blocklist::{Enrichment, Evidence, Format, Origin};
+use sodalis_blocklist::{Format, Origin};
 use sodalis_protocol::Name;
-use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_protocol::ledger::Status;
 use sodalis_sketch::{Activity, Source};
 
-use super::Api;
+use super::api::Api;
 use super::documents::DocumentFormat;
 use super::epochs::find_entry;
 use super::error::{ApiError, ApiResult};
-use super::search::{Filter, FilteredQuery, PageQuery};
+use super::search::{FilteredQuery, PageQuery};
 use super::streaming::stream_response;
 use crate::EpochSummary;
 
@@ -93,32 +91,4 @@ pub async fn export_sources(
     Ok(stream_response(Format::Csv.get_content_type(), |body| async move {
         Ok(document.send_to_body(&body, "", "").await?)
     }))
-}
-
-pub fn write_sources_csv(
-    output: &mut impl Write,
-    result: &EpochResult,
-    filter: &Filter,
-    enrichment: &Enrichment,
-) -> io::Result<()> {
-    write!(output, "epoch,prefix,hosts,{}", Evidence::CSV_HEADER)?;
-    if enrichment.is_configured() {
-        write!(output, ",{}", Origin::CSV_HEADER)?;
-    }
-    write!(output, "\r\n")?;
-    let mut find_origin = enrichment.create_lookup();
-    for source in filter.select_range(&result.sources, |source| source.prefix) {
-        let evidence = Evidence::from(source);
-        if filter.policy.matches_evidence(&evidence)
-            && let origin = find_origin(source.prefix)
-            && filter.policy.matches_origin(origin)
-        {
-            let hosts = Vec::from_iter(source.hosts.iter().map(ToString::to_string)).join(" ");
-            write!(output, "{},{},{hosts},", result.epoch, source.prefix)?;
-            evidence.write_csv_columns(output)?;
-            origin.map_or(Ok(()), |origin| origin.write_csv_columns(output))?;
-            write!(output, "\r\n")?;
-        }
-    }
-    Ok(())
 }

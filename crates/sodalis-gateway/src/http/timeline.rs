@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use sodalis_history::{EventCursor, EventLog, EventType};
 use sodalis_sketch::Vector;
 
-use super::Api;
+use super::api::{Api, wait_for_log};
 use super::error::{ApiError, ApiResult};
-use super::events::{BATCH_COUNT_PER_JOB, wait_for_log};
+use super::events::BATCH_COUNT_PER_JOB;
 
 const MAX_SECONDS: i64 = 86_400;
 const MAX_INTERVAL_COUNT: i64 = 1440;

@@ -10,7 +10,7 @@ use sodalis_blocklist::Asn;
 use sodalis_history::{Dimension, Ranking, RankingOrder, Series, Step, Subject, Trends};
 use sodalis_sketch::{Port, Service, Vector};
 
-use super::Api;
+use super::api::Api;
 use super::error::{ApiError, ApiResult};
 use super::explain::use_history;
 use super::search::parse_time_parameter;

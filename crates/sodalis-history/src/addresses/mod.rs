@@ -4,6 +4,7 @@
 //! write-ahead log: after a restart, or the loss of the file, its results are added again.
 
 mod query;
+mod rows;
 mod segments;
 
 use std::ops::Range;
@@ -15,45 +16,25 @@ use ipnet::IpNet;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use redb::{ReadTransaction, WriteTransaction};
-use serde::{Deserialize, Serialize};
 use sodalis_blocklist::Evidence;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
-pub(crate) use self::query::widen_to_source;
 pub use self::query::{AddressHistory, DailyReleases, PrefixReleases, RangeReleases, Releases};
 pub(crate) use self::segments::{SegmentWriter, StoredEvidence};
 use crate::database::Database;
-use crate::tables::{ADDRESS_BLOCKS, read_metadata, write_metadata};
+use crate::tables::{
+    ADDRESS_BLOCKS, EPOCHS_KEY, MISSING_EPOCHS_KEY, read_metadata, write_metadata,
+};
 use crate::{EpochFindings, EpochUpdate, merge_sorted};
+pub use rows::ReleaseCounts;
+pub(crate) use rows::widen_to_source;
+use rows::{MAX_PENDING_EPOCH_COUNT, Row};
 
 const DAY_MILLIS: u64 = 86_400_000;
-/// These two limits bound the work that a restart repeats at a few seconds.
-const MAX_PENDING_EPOCH_COUNT: u64 = 360;
 const MAX_PENDING_RELEASE_COUNT: usize = 20_000_000;
 /// Bounds the rows in memory at 220 MB, plus one result. A million scattered hosts have 2M rows.
 const MAX_PENDING_ROW_COUNT: usize = 3_000_000;
-pub(crate) const EPOCHS_KEY: &str = "epochs";
-pub(crate) const MISSING_EPOCHS_KEY: &str = "missing epochs";
-
-type Row = (IpNet, ReleaseCounts);
-
-/// The epochs that released one prefix.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ReleaseCounts {
-    pub first_epoch: Epoch,
-    pub last_epoch: Epoch,
-    pub epoch_count: u32,
-    pub evidence: Evidence,
-}
-
-impl ReleaseCounts {
-    fn merge_newer(&mut self, newer: Self) {
-        self.last_epoch = newer.last_epoch;
-        self.epoch_count += newer.epoch_count;
-        self.evidence = self.evidence.merge_with(newer.evidence);
-    }
-}
 
 pub struct AddressIndex {
     database: Arc<Database>,

@@ -11,7 +11,8 @@ use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
-use super::{AddressIndex, IndexedEpochs, ReleaseCounts, Row};
+use super::rows::{ReleaseCounts, Row, limit_length, widen_to_source};
+use super::{AddressIndex, IndexedEpochs};
 use crate::merge_sorted;
 
 const MAX_LISTED_HOST_COUNT: usize = 100;
@@ -70,17 +71,6 @@ pub struct PrefixReleases {
     pub prefix: IpNet,
     #[serde(flatten)]
     pub releases: Releases,
-}
-
-/// Shortens `prefix` to at most the length for its address family.
-fn limit_length(prefix: IpNet, ipv4_length: u8, ipv6_length: u8) -> IpNet {
-    let max_length = if prefix.addr().is_ipv4() { ipv4_length } else { ipv6_length };
-    IpNet::new_assert(prefix.addr(), prefix.prefix_len().min(max_length)).trunc()
-}
-
-/// Returns the /24 or /48 that contains `prefix`, or `prefix` if it is shorter.
-pub(crate) fn widen_to_source(prefix: IpNet) -> IpNet {
-    limit_length(prefix, 24, 48)
 }
 
 impl AddressHistory {

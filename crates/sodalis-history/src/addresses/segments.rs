@@ -11,7 +11,7 @@ use sodalis_blocklist::{Evidence, find_overlapping};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::FlagSet;
 
-use super::{MAX_PENDING_EPOCH_COUNT, ReleaseCounts, Row};
+use super::rows::{MAX_PENDING_EPOCH_COUNT, ReleaseCounts, Row};
 use crate::merge_sorted;
 use crate::tables::{ADDRESS_BLOCKS, decode_rows, encode_rows};
 

@@ -5,8 +5,9 @@ use anyhow::Result;
 use jiff::Timestamp;
 use redb::{ReadableTable, Table, WriteTransaction};
 
+use super::Tracker;
+use super::id::EventId;
 use super::tracker::MAX_BATCH_LENGTH;
-use super::{EventId, Tracker};
 use crate::tables::{
     BATCHES, COMPACTED_BATCHES, compress_bytes, decode_rows, decompress_text, encode_rows,
 };

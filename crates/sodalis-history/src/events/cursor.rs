@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::EventId;
+use super::id::EventId;
 
 /// Consecutive retained events.
 #[derive(Default)]

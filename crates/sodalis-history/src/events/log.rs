@@ -7,9 +7,10 @@ use anyhow::Result;
 use jiff::Timestamp;
 use redb::{ReadTransaction, ReadableTable};
 
+use super::id::EventId;
 use super::storage::read_progress;
 use super::tracker::Progress;
-use super::{Event, EventBatch, EventCursor, EventId};
+use super::{Event, EventBatch, EventCursor};
 use crate::database::Database;
 use crate::tables::{
     BATCHES, COMPACTED_BATCHES, decode_rows, decompress_text, read_metadata, write_metadata,

@@ -2,6 +2,7 @@
 
 mod compaction;
 mod cursor;
+mod id;
 mod import;
 mod log;
 mod own_floods;
@@ -22,9 +23,7 @@ pub use self::log::EventLog;
 pub use self::own_floods::OwnFloodUpdate;
 pub(crate) use self::tracker::Tracker;
 pub(crate) use self::version2::convert_format_2;
-
-/// Increasing, consecutive within one run of the gateway, and below 2^53. 0 precedes every event.
-pub type EventId = u64;
+pub use id::EventId;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{Action, BlocklistEntry, SentBan, StoredEntry, insert_sorted, join_sorted};
 use sodalis_protocol::Epoch;
 
-use super::{Change, Event, EventId, RemovalReason, Tracker};
+use super::id::EventId;
+use super::{Change, Event, RemovalReason, Tracker};
 use crate::ListUpdate;
 
 /// The `listed_id` of an entry that is about to be removed.

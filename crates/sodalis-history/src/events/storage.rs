@@ -11,10 +11,10 @@ use sodalis_blocklist::SentBan;
 use super::Tracker;
 use super::sources::ReplayedChanges;
 use super::tracker::{Batch, Progress, UnstoredChanges};
-use crate::bans::write_withdrawn_bans;
 use crate::tables::{
     BATCHES, decompress_text, read_metadata, read_sequence, write_metadata, write_sequence,
 };
+use crate::withdrawn_bans::write_withdrawn_bans;
 
 pub(super) const PROGRESS_KEY: &str = "progress";
 const CHECKPOINT_SEQUENCE: &str = "entries";

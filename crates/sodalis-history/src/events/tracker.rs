@@ -10,8 +10,9 @@ use sodalis_blocklist::{Evidence, SentBan};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Activity, Flag, Vector};
 
+use super::id::EventId;
 use super::sources::AnnouncedEntry;
-use super::{Change, Event, EventId, OwnFlood};
+use super::{Change, Event, OwnFlood};
 use crate::tables::compress_bytes;
 use crate::{EpochFindings, EpochUpdate};
 

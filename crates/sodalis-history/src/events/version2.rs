@@ -10,9 +10,10 @@ use serde::Deserialize;
 use sodalis_protocol::Epoch;
 
 use super::compaction::CompactedBatch;
+use super::id::EventId;
 use super::sources::ReplayedChanges;
 use super::storage::{PROGRESS_KEY, read_progress};
-use super::{Event, EventId, Tracker};
+use super::{Event, Tracker};
 use crate::tables::{
     BATCHES, COMPACTED_BATCHES, METADATA, decode_rows, decompress_text, read_metadata,
 };
