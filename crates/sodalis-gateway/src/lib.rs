@@ -2,7 +2,7 @@
 //! the results to the member's own tools. It opens only outbound connections to the consortium.
 //!
 //! [`Gateway`] is the part that takes part in the protocol, and runs in a simulation too.
-//! [`Frontend`] derives the blocklist and the dashboard's figures from it, and [`run_gateway`]
+//! [`MaterializedViews`] derives the blocklist and the dashboard's figures from it, and [`run_gateway`]
 //! adds the sockets and configuration files of a real process.
 
 mod abstention;
@@ -14,7 +14,6 @@ mod config;
 mod count_baselines;
 mod deadline;
 mod delivery;
-mod frontend;
 mod groups;
 mod health;
 mod heap_reserve;
@@ -27,6 +26,7 @@ mod results;
 mod scheduler;
 mod slots;
 mod submission_input;
+mod views;
 mod watchdog;
 
 use std::collections::BTreeMap;
@@ -49,7 +49,6 @@ use tokio::sync::watch;
 pub use abstention::AbstentionCause;
 pub use clock::SharedClock;
 pub use config::{DEFAULT_COMPUTE_NICENESS, GatewayConfig};
-pub use frontend::{Frontend, PreparedReceivers, ReloadStatus, WebhookSettings};
 use groups::GroupHealth;
 pub use health::Problem;
 use health::ResultHealth;
@@ -62,6 +61,7 @@ pub use process::{
 pub use results::EpochSummary;
 use results::ResultSlot;
 pub use submission_input::{ReportSource, SubmissionSettings};
+pub use views::{MaterializedViews, PreparedReceivers, ReloadStatus, WebhookSettings};
 
 const MAX_RECORD_REMOVAL_INTERVAL: Duration = Duration::from_secs(3600);
 

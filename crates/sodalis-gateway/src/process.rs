@@ -22,7 +22,7 @@ use tokio::sync::watch;
 
 use super::http::{ApiTokens, serve_api};
 use super::watchdog::notify_watchdog;
-use super::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
+use super::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, ReportSource};
 
 /// Tells the supervisor to leave the outputs alone, because the next process continues them. It is
 /// `EX_TEMPFAIL` of `sysexits.h`.
@@ -105,9 +105,13 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     if collector_listener.is_some() || !config.expected_collectors.is_empty() {
         intake.require_collectors(config.expected_collectors.clone());
     }
-    let frontend =
-        Frontend::open_for_gateway(gateway.clone(), intake.clone(), &config, prefixed_registry)
-            .await?;
+    let views = MaterializedViews::open_for_gateway(
+        gateway.clone(),
+        intake.clone(),
+        &config,
+        prefixed_registry,
+    )
+    .await?;
     intake.register_metrics(&mut registry);
     let collector = match config.collector.clone() {
         Some(settings) => Some(start_embedded_collector(settings, host, intake.clone()).await?),
@@ -138,16 +142,16 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         never = participant.report_release(|| intake.find_oldest_release()) => match never {},
         never = serve_collectors => match never {},
         never = participant.follow_changes() => match never {},
-        served = serve_api(http_listener, frontend.clone(), monitoring, token) => served.map(|()| Termination::Stop)?,
+        served = serve_api(http_listener, views.clone(), monitoring, token) => served.map(|()| Termination::Stop)?,
         never = gateway.renew_heap_reserve() => match never {},
         never = gateway.monitor_health(&intake) => match never {},
         never = gateway.check_collector_list(&intake) => match never {},
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
         never = gateway.save_count_baselines_periodically() => match never {},
-        never = frontend.clone().run_tasks() => match never {},
-        never = notify_watchdog(&frontend.blocklist) => match never {},
-        never = follow_reloads(reload_signal, &frontend, collector.as_ref()) => match never {},
+        never = views.clone().run_tasks() => match never {},
+        never = notify_watchdog(&views.blocklist) => match never {},
+        never = follow_reloads(reload_signal, &views, collector.as_ref()) => match never {},
     };
     if let Err(error) = gateway.retry_outbox_changes().await {
         tracing::error!(%error, "the receipts that are in memory only are lost");
@@ -158,7 +162,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     intake.save_final_window().await;
     gateway.save_count_baselines().await;
     if termination == Termination::Restart
-        && let Err(error) = frontend.prepare_restart().await
+        && let Err(error) = views.prepare_restart().await
     {
         tracing::error!("the outputs cannot keep their entries through the restart: {error:#}");
         termination = Termination::Stop;
@@ -169,16 +173,16 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
 /// Reloads at each SIGHUP, and gives the settings of every reload to the embedded `collector`.
 async fn follow_reloads(
     mut signal: ReloadSignal,
-    frontend: &Arc<Frontend>,
+    views: &Arc<MaterializedViews>,
     collector: Option<&Collector>,
 ) -> Infallible {
-    let mut settings = frontend.watch_collector_settings();
+    let mut settings = views.watch_collector_settings();
     loop {
         if let Some((collector, settings)) = collector.zip(settings.borrow_and_update().clone()) {
             collector.replace_settings(settings);
         }
         tokio::select! {
-            () = signal.wait_for_request() => drop(frontend.reload_config().await),
+            () = signal.wait_for_request() => drop(views.reload_config().await),
             _ = settings.changed() => {}
         }
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::error::{ApiError, ApiResult};
 use super::{blocklist, bouncers, budget, documents, timeline};
-use crate::Frontend;
-use crate::frontend::EventFeed;
+use crate::MaterializedViews;
+use crate::views::EventFeed;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -23,7 +23,7 @@ pub const OMITTED_HEADER: &str = "sodalis-omitted";
 /// The state of the handlers.
 #[derive(Clone)]
 pub(super) struct Api {
-    pub frontend: Arc<Frontend>,
+    pub views: Arc<MaterializedViews>,
     pub budget: budget::Budget,
     pub documents: Arc<documents::DocumentCache>,
     pub renderings: Arc<blocklist::SharedRenderings>,

@@ -23,7 +23,7 @@ use super::error::{ApiError, ApiResult};
 use super::rendering::{Rendering, SharedRendering};
 use super::response_cache::ResponseCache;
 use super::search::{Filter, FilteredQuery, PageQuery};
-use crate::Frontend;
+use crate::MaterializedViews;
 use crate::blocklist::AllowlistError;
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -87,13 +87,13 @@ impl From<AllowlistError> for ApiError {
 impl Api {
     pub async fn wait_for_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
         let blocklist =
-            tokio::time::timeout(LOAD_TIMEOUT, self.frontend.blocklist.wait_for_blocklist());
+            tokio::time::timeout(LOAD_TIMEOUT, self.views.blocklist.wait_for_blocklist());
         blocklist.await.map_err(|_| ApiError::from_unavailability(LOADING_MESSAGE))
     }
 
     /// Unlike [`Self::wait_for_blocklist`], it returns only a list from which removals may follow.
     pub async fn wait_for_confirmed_blocklist(&self) -> ApiResult<Arc<Blocklist>> {
-        let mut versions = self.frontend.blocklist.follow_versions();
+        let mut versions = self.views.blocklist.follow_versions();
         let version = tokio::time::timeout(LOAD_TIMEOUT, versions.wait_for_confirmed()).await;
         Ok(version.map_err(|_| ApiError::from_unavailability(LOADING_MESSAGE))?.blocklist)
     }
@@ -109,8 +109,8 @@ impl Api {
     async fn record_misp_feed(&self, blocklist: Arc<Blocklist>) -> Vec<MispDeletion> {
         let record_feed = async {
             let (guard, store) =
-                (self.lookup_lock.clone().lock_owned().await, self.frontend.store.clone());
-            self.frontend
+                (self.lookup_lock.clone().lock_owned().await, self.views.store.clone());
+            self.views
                 .gateway
                 .host
                 .run_blocking(move || (store.record_misp_feed(&blocklist), guard))
@@ -131,7 +131,7 @@ impl Api {
         format: Format,
         deletions: Vec<MispDeletion>,
     ) -> ApiResult<Response> {
-        let second = self.frontend.gateway.get_time().as_second();
+        let second = self.views.gateway.get_time().as_second();
         let key = RenderingKey {
             blocklist: BlocklistIdentity(Arc::downgrade(&blocklist)),
             filter: filter.clone(),
@@ -161,33 +161,33 @@ impl Api {
     ) -> ApiResult<SharedRendering> {
         let (api, mut recent) = (self.clone(), self.renderings.recent.clone().lock_owned().await);
         let render = move || {
-            let now = api.frontend.gateway.get_time();
+            let now = api.views.gateway.get_time();
             recent.retain_keys(|other| {
                 other.blocklist == key.blocklist
                     && other.second.is_none_or(|second| second == now.as_second())
             });
             api.renderings.in_use.find_or_create(key.clone(), || {
-                let rendering = render_selection(api.frontend.clone(), &key, &blocklist, now)
+                let rendering = render_selection(api.views.clone(), &key, &blocklist, now)
                     .charge_budget(&api.budget)?;
                 recent.add_response(key, rendering.clone(), rendering.value.byte_count);
                 Ok(rendering)
             })
         };
-        self.frontend.gateway.host.run_blocking(render).await
+        self.views.gateway.host.run_blocking(render).await
     }
 }
 
 fn render_selection(
-    frontend: Arc<Frontend>,
+    views: Arc<MaterializedViews>,
     key: &RenderingKey,
     blocklist: &Arc<Blocklist>,
     now: Timestamp,
 ) -> Rendering {
     let (Filter { policy, range }, format) = (&key.filter, key.format);
-    let selected = frontend.blocklist.selections.select_entries(policy, *range, blocklist);
+    let selected = views.blocklist.selections.select_entries(policy, *range, blocklist);
     let (summary, deletions) = (selected.summary.clone(), key.deletions.clone());
     let mut rendering = Rendering::new(size_of_val(&*selected.entries), move |output| {
-        let context = FormatContext { now, ..frontend.blocklist.get_format_context() };
+        let context = FormatContext { now, ..views.blocklist.get_format_context() };
         match format {
             Format::Misp => MispEvent::write_with_deletions(output, &selected, &deletions, context),
             _ => format.write_blocklist(output, &selected, context),
@@ -234,11 +234,10 @@ pub async fn get_misp_file(
 ) -> ApiResult<Response> {
     if file_name == "manifest.json" {
         let blocklist = api.load_known_blocklist().await?;
-        let event = MispEvent::new(&blocklist.summary, api.frontend.blocklist.get_format_context());
+        let event = MispEvent::new(&blocklist.summary, api.views.blocklist.get_format_context());
         let entity_tag = format!("\"{}\"", Digest::hash_value("sodalis entity tag v1", &event));
         Ok(([("etag", entity_tag)], Json(event.into_manifest())).into_response())
-    } else if file_name == MispEvent::format_file_name(api.frontend.blocklist.get_format_context())
-    {
+    } else if file_name == MispEvent::format_file_name(api.views.blocklist.get_format_context()) {
         let blocklist = api.load_known_blocklist().await?;
         let deletions = api.record_misp_feed(blocklist.clone()).await;
         api.render_blocklist(blocklist, Filter::default(), Format::Misp, deletions).await
@@ -247,30 +246,32 @@ pub async fn get_misp_file(
     }
 }
 
-pub async fn list_allowlist(State(frontend): State<Arc<Frontend>>) -> Json<Vec<AllowlistEntry>> {
-    Json(frontend.blocklist.list_allowlist())
+pub async fn list_allowlist(
+    State(views): State<Arc<MaterializedViews>>,
+) -> Json<Vec<AllowlistEntry>> {
+    Json(views.blocklist.list_allowlist())
 }
 
 /// `Json` requires its content type, which a form on another web site cannot send.
 pub async fn add_to_allowlist(
-    State(frontend): State<Arc<Frontend>>,
+    State(views): State<Arc<MaterializedViews>>,
     Json(request): Json<AllowlistRequest>,
 ) -> ApiResult<Json<AllowlistEntry>> {
-    Ok(Json(frontend.blocklist.add_to_allowlist(vec![request]).await?.remove(0)))
+    Ok(Json(views.blocklist.add_to_allowlist(vec![request]).await?.remove(0)))
 }
 
 /// Adds all of `requests`, or none.
 pub async fn extend_allowlist(
-    State(frontend): State<Arc<Frontend>>,
+    State(views): State<Arc<MaterializedViews>>,
     Json(requests): Json<Vec<AllowlistRequest>>,
 ) -> ApiResult<Json<Vec<AllowlistEntry>>> {
-    Ok(Json(frontend.blocklist.add_to_allowlist(requests).await?))
+    Ok(Json(views.blocklist.add_to_allowlist(requests).await?))
 }
 
 pub async fn remove_from_allowlist(
-    State(frontend): State<Arc<Frontend>>,
+    State(views): State<Arc<MaterializedViews>>,
     Path(prefix): Path<String>,
 ) -> ApiResult<Json<AllowlistEntry>> {
     let prefix = parse_prefix(&prefix).map_err(ApiError::from_invalid_request)?;
-    Ok(Json(frontend.blocklist.remove_from_allowlist(prefix).await?))
+    Ok(Json(views.blocklist.remove_from_allowlist(prefix).await?))
 }

@@ -16,7 +16,7 @@ use super::api::{Api, OMITTED_HEADER};
 use super::error::{ApiError, ApiResult};
 use super::rendering::{Rendering, SharedRendering};
 use super::response_cache::ResponseCache;
-use crate::Frontend;
+use crate::MaterializedViews;
 
 const CONTENT_TYPE: &str = "application/json";
 const READ_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -96,17 +96,17 @@ impl Bouncers {
         }
     }
 
-    fn record_list(&mut self, frontend: &Frontend, blocklist: &Arc<Blocklist>) {
+    fn record_list(&mut self, views: &MaterializedViews, blocklist: &Arc<Blocklist>) {
         if !self.recorded_list.ptr_eq(&Arc::downgrade(blocklist)) {
-            self.log.record_changes(blocklist, frontend.gateway.get_time());
+            self.log.record_changes(blocklist, views.gateway.get_time());
             (self.recorded_list, self.responses) = (Arc::downgrade(blocklist), Default::default());
         }
     }
 
     /// Withdraws the bans of earlier processes. That is repeated as the store catches up, because an
     /// old or new disk learns of some of those bans only from the results.
-    fn correct_sent_bans(&mut self, frontend: &Frontend) {
-        let state = match (frontend.events.is_current(), *frontend.is_history_loaded.borrow()) {
+    fn correct_sent_bans(&mut self, views: &MaterializedViews) {
+        let state = match (views.events.is_current(), *views.is_history_loaded.borrow()) {
             (false, _) => StoreState::CatchingUp,
             (true, false) => StoreState::HasCurrentList,
             (true, true) => StoreState::HasCurrentHistory,
@@ -116,9 +116,8 @@ impl Bouncers {
         {
             return;
         }
-        let (policy, now) = (frontend.blocklist.get_policy(), frontend.gateway.get_time());
-        match frontend.store.list_sent_bans(state == StoreState::CatchingUp, &policy.settings, now)
-        {
+        let (policy, now) = (views.blocklist.get_policy(), views.gateway.get_time());
+        match views.store.list_sent_bans(state == StoreState::CatchingUp, &policy.settings, now) {
             Ok(sent_bans) => {
                 self.log.correct_sent_bans(sent_bans, now);
                 (self.compared_state, self.responses) = (Some(state), Default::default());
@@ -146,7 +145,7 @@ impl Bouncers {
             ),
         };
         let kind = BouncerKind::from_user_agent(user_agent.unwrap_or_default());
-        let second = api.frontend.gateway.get_time().as_second();
+        let second = api.views.gateway.get_time().as_second();
         let (poll, log) = (Poll { filter, kind, delivery, second }, &self.log);
         self.responses.retain_keys(|poll| poll.second == second);
         let body = match self.responses.find_response(&poll) {
@@ -170,7 +169,7 @@ impl Bouncers {
 /// Returns the list of a dry run. It has no bans whatever the results are, so it needs none.
 fn find_dry_run_list(api: &Api) -> Option<Arc<Blocklist>> {
     static EMPTY_LIST: LazyLock<Arc<Blocklist>> = LazyLock::new(Arc::default);
-    (!api.frontend.blocklist.get_policy().settings.enforce).then(|| EMPTY_LIST.clone())
+    (!api.views.blocklist.get_policy().settings.enforce).then(|| EMPTY_LIST.clone())
 }
 
 pub async fn list_decisions(
@@ -184,7 +183,7 @@ pub async fn list_decisions(
         None => api.wait_for_blocklist().await?,
     };
     let (headers, now) =
-        ([(OMITTED_HEADER, blocklist.summary.omitted_count)], api.frontend.gateway.get_time());
+        ([(OMITTED_HEADER, blocklist.summary.omitted_count)], api.views.gateway.get_time());
     let (is_lookup, budget) = (filter.is_lookup(), api.budget.clone());
     let render = move || {
         Rendering::new(size_of_val(&*blocklist.entries), move |output| {
@@ -193,8 +192,7 @@ pub async fn list_decisions(
         .charge_budget(&budget)
     };
     // A web request waits for each lookup, so that does not queue behind larger renderings.
-    let body =
-        if is_lookup { render() } else { api.frontend.gateway.host.run_blocking(render).await };
+    let body = if is_lookup { render() } else { api.views.gateway.host.run_blocking(render).await };
     Ok((headers, body?.create_response(CONTENT_TYPE)).into_response())
 }
 
@@ -218,12 +216,12 @@ pub async fn stream_decisions(
     }
     let mut bouncers = api.bouncers.clone().lock_owned().await;
     // The list is read under the lock, so that the log never returns to an older one.
-    let (blocklist, gateway) = (load_list().await?, api.frontend.gateway.clone());
+    let (blocklist, gateway) = (load_list().await?, api.views.gateway.clone());
     let omitted_count = [(OMITTED_HEADER, blocklist.summary.omitted_count)];
     let is_startup = parameters.iter().any(|(name, value)| name == "startup" && value == "true");
     let answer_poll = move || {
-        bouncers.record_list(&api.frontend, &blocklist);
-        bouncers.correct_sent_bans(&api.frontend);
+        bouncers.record_list(&api.views, &blocklist);
+        bouncers.correct_sent_bans(&api.views);
         bouncers.answer_poll(&api, StreamRequest { client, headers, filter, is_startup })
     };
     let body = gateway.host.run_blocking(answer_poll).await?;

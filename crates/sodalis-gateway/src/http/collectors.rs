@@ -8,13 +8,13 @@ use sodalis_intake::RemovalError;
 use sodalis_protocol::Name;
 
 use super::error::{ApiError, ApiResult};
-use crate::Frontend;
+use crate::MaterializedViews;
 
 pub async fn remove_collector(
-    State(frontend): State<Arc<Frontend>>,
+    State(views): State<Arc<MaterializedViews>>,
     Path(name): Path<Name>,
 ) -> ApiResult<StatusCode> {
-    frontend.intake.remove_collector(&name).map_err(|error| match error {
+    views.intake.remove_collector(&name).map_err(|error| match error {
         RemovalError::Unknown(_) => ApiError::from_missing_resource(error.to_string()),
         RemovalError::Running(_) => ApiError(StatusCode::CONFLICT, error.to_string()),
     })?;

@@ -105,7 +105,7 @@ impl Api {
         entry: &Entry,
         format: DocumentFormat,
     ) -> ApiResult<Arc<Document>> {
-        let (gateway, cache) = (&self.frontend.gateway, &self.documents);
+        let (gateway, cache) = (&self.views.gateway, &self.documents);
         let key = (entry.epoch, format.clone());
         if let Some(document) = cache.index.lock().find_document(&key) {
             return Ok(document);

@@ -51,7 +51,7 @@ impl Api {
 
     async fn load_view(&self, entry: &Entry, is_summary: bool) -> ApiResult<ResultView> {
         Ok(match is_summary {
-            true => ResultView::Summary(self.frontend.gateway.load_summary(entry).await?),
+            true => ResultView::Summary(self.views.gateway.load_summary(entry).await?),
             false => ResultView::Full(self.load_document(entry, DocumentFormat::Json).await?),
         })
     }
@@ -103,7 +103,7 @@ pub async fn get_epoch(
     Path(selector): Path<String>,
     Query(query): Query<EpochQuery>,
 ) -> ApiResult<Response> {
-    let entry = find_entry(&api.frontend.gateway, &selector).await?;
+    let entry = find_entry(&api.views.gateway, &selector).await?;
     let view = api.load_view(&entry, query.summary).await?;
     Ok(stream_response("application/json", |body| async move {
         view.send_to_body(&body, "", "\n").await
@@ -115,7 +115,7 @@ pub async fn list_epochs(
     Query(query): Query<RangeQuery>,
 ) -> ApiResult<Response> {
     let (gateway, first_epoch) =
-        (&api.frontend.gateway, query.after.map_or(Epoch(0), |after| after + 1));
+        (&api.views.gateway, query.after.map_or(Epoch(0), |after| after + 1));
     let ledger = gateway.get_ledger();
     let is_stored =
         |limit| first_epoch.0.saturating_add(limit as u64) <= ledger.get_head().next_epoch.0;
@@ -129,7 +129,7 @@ pub async fn list_epochs(
         let mut remaining_count = query.limit.unwrap_or(usize::MAX);
         while remaining_count > 0 && cursor.get_next_epoch() < end_epoch {
             let Some(entry) = cursor.read_next().await? else {
-                return api.frontend.gateway.check_catch_up().map_err(anyhow::Error::msg);
+                return api.views.gateway.check_catch_up().map_err(anyhow::Error::msg);
             };
             if let Some(view) = api.find_view(&entry, query.summary).await? {
                 view.send_to_body(&body, "", "\n").await?;
@@ -145,7 +145,7 @@ pub async fn stream_epochs(
     Query(query): Query<RangeQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let (gateway, request_time) = (api.frontend.gateway.clone(), Instant::now());
+    let (gateway, request_time) = (api.views.gateway.clone(), Instant::now());
     let after = parse_last_event_id(&headers)?.map(Epoch).or(query.after);
     let (is_caught_up, head_epoch) =
         (gateway.check_catch_up().is_ok(), gateway.get_ledger().get_head().next_epoch);

@@ -13,9 +13,9 @@ use super::api::{Api, wait_for_log};
 use super::error::{ApiError, ApiResult};
 use super::search::parse_time_parameter;
 use super::streaming::{JSON_LINES, SERVER_SENT_EVENTS, parse_last_event_id, stream_response};
-use crate::Frontend;
+use crate::MaterializedViews;
 use crate::clock::convert_to_timestamp;
-use crate::frontend::{EventFeed, EventHeader, TypeFilter};
+use crate::views::{EventFeed, EventHeader, TypeFilter};
 
 /// At most about 20 ms of work, after which other requests get the blocking thread.
 pub(super) const BATCH_COUNT_PER_JOB: usize = 128;
@@ -49,11 +49,11 @@ struct EventReader {
 
 impl EventReader {
     /// Until the log is current, it is used only if it can continue the reader's state.
-    async fn open_at_query(frontend: &Frontend, query: EventQuery) -> ApiResult<Self> {
-        let feed = &frontend.events;
-        let consortium = frontend.gateway.get_consortium();
+    async fn open_at_query(views: &MaterializedViews, query: EventQuery) -> ApiResult<Self> {
+        let feed = &views.events;
+        let consortium = views.gateway.get_consortium();
         let genesis_millis = consortium.get_start_millis(consortium.get_genesis().next_epoch);
-        let since = parse_time_parameter("since", query.since.as_deref(), &frontend.gateway)?;
+        let since = parse_time_parameter("since", query.since.as_deref(), &views.gateway)?;
         let since = since
             .filter(|&time| query.after.is_none() && time >= convert_to_timestamp(genesis_millis));
         if !feed.is_current() {
@@ -123,11 +123,11 @@ pub async fn list_events(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Response> {
-    let until = parse_time_parameter("until", query.until.as_deref(), &api.frontend.gateway)?;
+    let until = parse_time_parameter("until", query.until.as_deref(), &api.views.gateway)?;
     let filter = query.parse_types()?;
     let is_filtered = until.is_some() || query.types.is_some();
     let is_in_period = move |header: &EventHeader| until.is_none_or(|until| header.time < until);
-    let mut reader = EventReader::open_at_query(&api.frontend, query).await?;
+    let mut reader = EventReader::open_at_query(&api.views, query).await?;
     let last_id = reader.feed.use_log(|log| log.read_last_id()).await;
     let last_id = last_id.map_err(ApiError::from_unavailability)?;
     Ok(stream_response(JSON_LINES, |body| async move {
@@ -164,10 +164,8 @@ pub async fn stream_events(
     }
     let filter = query.parse_types()?;
     let permit = api.budget.admit_stream()?;
-    let reader = match EventReader::open_at_query(&api.frontend, query.clone()).await {
-        Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, _)) if !api.frontend.events.is_current() => {
-            None
-        }
+    let reader = match EventReader::open_at_query(&api.views, query.clone()).await {
+        Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, _)) if !api.views.events.is_current() => None,
         result => Some(result?),
     };
     Ok(stream_response(SERVER_SENT_EVENTS, |body| async move {
@@ -175,8 +173,8 @@ pub async fn stream_events(
             Some(reader) => reader,
             // If the position turns out to be lost, the stream ends, and the reconnection gets 410.
             None => {
-                body.keep_alive_until(api.frontend.events.wait_until_current()).await?;
-                EventReader::open_at_query(&api.frontend, query).await?
+                body.keep_alive_until(api.views.events.wait_until_current()).await?;
+                EventReader::open_at_query(&api.views, query).await?
             }
         };
         let (_permit, mut appends) = (permit, reader.feed.watch_last_id());

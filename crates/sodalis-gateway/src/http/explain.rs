@@ -21,7 +21,7 @@ use super::api::{Api, LOAD_TIMEOUT};
 use super::error::{ApiError, ApiResult};
 use crate::clock::convert_to_timestamp;
 use crate::results::ResultError;
-use crate::{EpochSummary, Frontend, Gateway};
+use crate::{EpochSummary, Gateway, MaterializedViews};
 
 const MAX_EPOCH_COUNT: u64 = 86_400;
 /// Without `epochs`, the search for signed releases ends after this many bytes of results, which
@@ -101,7 +101,7 @@ pub async fn get_history(
     Path(text): Path<String>,
 ) -> ApiResult<Json<AddressHistory>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
-    use_history(&api, read_history(&api.frontend, prefix)).await.map(Json)
+    use_history(&api, read_history(&api.views, prefix)).await.map(Json)
 }
 
 /// Runs `read` once the history is complete, and while no other lookup runs.
@@ -109,7 +109,7 @@ pub(super) async fn use_history<T>(
     api: &Api,
     read: impl Future<Output = ApiResult<T>>,
 ) -> ApiResult<T> {
-    let mut is_loaded = api.frontend.is_history_loaded.subscribe();
+    let mut is_loaded = api.views.is_history_loaded.subscribe();
     if timeout(LOAD_TIMEOUT, is_loaded.wait_for(|is_loaded| *is_loaded)).await.is_ok() {
         let _guard = api.lookup_lock.lock().await;
         let output = read.await?;
@@ -127,10 +127,10 @@ pub async fn explain_prefix(
     Query(query): Query<ExplainQuery>,
 ) -> ApiResult<Json<Explanation>> {
     let prefix = parse_prefix(&text).map_err(ApiError::from_invalid_request)?;
-    let (frontend, address) = (&api.frontend, prefix.addr());
+    let (views, address) = (&api.views, prefix.addr());
     let (epoch_count, max_bytes) = match query.epochs {
         None => {
-            let (blocklist, epoch) = (&frontend.blocklist, frontend.gateway.get_current_epoch());
+            let (blocklist, epoch) = (&views.blocklist, views.gateway.get_current_epoch());
             let slow_count = u64::from(blocklist.count_slow_scan_epochs(epoch));
             (blocklist.get_window_epoch_count() + slow_count, DEFAULT_SEARCH_BYTES)
         }
@@ -142,25 +142,25 @@ pub async fn explain_prefix(
         }
     };
     let _guard = api.lookup_lock.lock().await;
-    let history = read_history(frontend, prefix).await?;
+    let history = read_history(views, prefix).await?;
     let (releases, searched_epoch_count) =
-        search_releases(&frontend.gateway, &history, epoch_count, max_bytes).await?;
+        search_releases(&views.gateway, &history, epoch_count, max_bytes).await?;
     Ok(Json(Explanation {
         address,
         host: history.prefix,
-        origin: frontend.blocklist.get_policy().enrichment.create_lookup()(history.prefix).cloned(),
+        origin: views.blocklist.get_policy().enrichment.create_lookup()(history.prefix).cloned(),
         searched_epoch_count,
         releases,
-        own_evidence: collect_own_evidence(frontend, address).await,
-        policy: describe_policy(frontend, history.prefix).await,
+        own_evidence: collect_own_evidence(views, address).await,
+        policy: describe_policy(views, history.prefix).await,
         history,
     }))
 }
 
-async fn read_history(frontend: &Frontend, prefix: IpNet) -> ApiResult<AddressHistory> {
+async fn read_history(views: &MaterializedViews, prefix: IpNet) -> ApiResult<AddressHistory> {
     AddressHistory::check_prefix(prefix).map_err(ApiError::from_invalid_request)?;
-    let store = frontend.store.clone();
-    let history = frontend.gateway.host.run_blocking(move || store.addresses.read_history(prefix));
+    let store = views.store.clone();
+    let history = views.gateway.host.run_blocking(move || store.addresses.read_history(prefix));
     history.await.map_err(ApiError::from_unavailability)
 }
 
@@ -207,8 +207,8 @@ async fn search_releases(
     Ok((releases, searched_count))
 }
 
-async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEvidence {
-    let evidence = frontend.intake.get_status().evidence;
+async fn collect_own_evidence(views: &MaterializedViews, address: IpAddr) -> OwnEvidence {
+    let evidence = views.intake.get_status().evidence;
     let sources = evidence.sources.iter().filter(|source| source.prefix.contains(&address));
     let votes = sources.map(|source| OwnVote {
         kind: source.kind,
@@ -217,14 +217,14 @@ async fn collect_own_evidence(frontend: &Frontend, address: IpAddr) -> OwnEviden
     });
     let votes = votes.collect();
     // A low-priority thread that held the detector's lock could delay the close.
-    let intake = frontend.intake.clone();
+    let intake = views.intake.clone();
     let count_probes = async move { intake.count_window_probes(address).await };
-    let window_probe_count = frontend.gateway.host.get_compute_runtime().spawn(count_probes).await;
+    let window_probe_count = views.gateway.host.get_compute_runtime().spawn(count_probes).await;
     OwnEvidence { window_probe_count: window_probe_count.unwrap_or_default(), votes }
 }
 
-async fn describe_policy(frontend: &Frontend, host: IpNet) -> AppliedPolicy {
-    let (service, policy) = (&frontend.blocklist, frontend.blocklist.get_policy());
+async fn describe_policy(views: &MaterializedViews, host: IpNet) -> AppliedPolicy {
+    let (service, policy) = (&views.blocklist, views.blocklist.get_policy());
     let overlaps_host = |prefix: IpNet| prefix.contains(&host) || host.contains(&prefix);
     let mut allowlist = service.list_allowlist();
     allowlist.retain(|entry| overlaps_host(entry.prefix));

@@ -46,34 +46,34 @@ use tokio::net::TcpListener;
 pub use access::{ApiToken, ApiTokens};
 pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
-use crate::{Frontend, Gateway};
+use crate::{Gateway, MaterializedViews};
 use api::Api;
 
 /// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
 /// for the allowlist, and one for the bouncers.
 const MAX_BLOCKING_THREAD_COUNT: usize = 3;
 
-impl FromRef<Api> for Arc<Frontend> {
+impl FromRef<Api> for Arc<MaterializedViews> {
     fn from_ref(api: &Api) -> Self {
-        api.frontend.clone()
+        api.views.clone()
     }
 }
 
 impl FromRef<Api> for Arc<Gateway> {
     fn from_ref(api: &Api) -> Self {
-        api.frontend.gateway.clone()
+        api.views.gateway.clone()
     }
 }
 
 /// Serves the API, the dashboard and the routes of `monitoring`.
 pub async fn serve_api(
     listener: TcpListener,
-    frontend: Arc<Frontend>,
+    views: Arc<MaterializedViews>,
     monitoring: Router,
     tokens: Option<ApiTokens>,
 ) -> std::io::Result<()> {
     let api = Api {
-        frontend,
+        views,
         budget: Default::default(),
         documents: Default::default(),
         renderings: Default::default(),

@@ -53,23 +53,23 @@ pub async fn export_own_sources(
     State(api): State<Api>,
     FilteredQuery(filter, query): FilteredQuery<OwnSourceQuery>,
 ) -> ApiResult<Response> {
-    let (frontend, format) = (api.frontend.clone(), query.format);
-    let reporter = Reporter::new(&frontend.gateway.member, query.contact.as_deref())
+    let (views, format) = (api.views.clone(), query.format);
+    let reporter = Reporter::new(&views.gateway.member, query.contact.as_deref())
         .map_err(ApiError::from_invalid_request)?;
-    let since = parse_time_parameter("since", query.since.as_deref(), &frontend.gateway)?;
+    let since = parse_time_parameter("since", query.since.as_deref(), &views.gateway)?;
     let first_epoch = since.map_or(Epoch(0), |time| {
         let unix_millis = time.as_millisecond().try_into().unwrap_or(0);
-        frontend.gateway.get_consortium().get_epoch_at(unix_millis)
+        views.gateway.get_consortium().get_epoch_at(unix_millis)
     });
-    let (store, space) = (frontend.store.clone(), frontend.own_sources.get_address_space());
+    let (store, space) = (views.store.clone(), views.own_sources.get_address_space());
     let list_hosts = move || store.addresses.list_hosts(&space, first_epoch);
     let read = async {
-        frontend.gateway.host.run_blocking(list_hosts).await.map_err(ApiError::from_unavailability)
+        views.gateway.host.run_blocking(list_hosts).await.map_err(ApiError::from_unavailability)
     };
     let RangeReleases { searched, missing, hosts } = use_history(&api, read).await?;
 
     let candidates = filter.select_range(&hosts, |host| host.prefix).iter();
-    let policy = frontend.blocklist.get_policy();
+    let policy = views.blocklist.get_policy();
     let mut find_origin = policy.enrichment.create_lookup();
     let is_match = |host: &&PrefixReleases| {
         filter.policy.matches_evidence(&host.releases.counts.evidence)

@@ -16,7 +16,7 @@ use sodalis_blocklist::{
 use sodalis_sketch::{Kind, Service, Vector};
 
 use super::error::{ApiError, ApiResult};
-use crate::{Frontend, Gateway};
+use crate::{Gateway, MaterializedViews};
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
 const MAX_PAGE_LENGTH: usize = 1000;
@@ -82,7 +82,7 @@ enum Order {
 
 impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T>
 where
-    Arc<Frontend>: FromRef<S>,
+    Arc<MaterializedViews>: FromRef<S>,
 {
     type Rejection = ApiError;
 
@@ -111,7 +111,7 @@ where
             ..OutputPolicy::default()
         };
         (policy.check_enrichment(
-            &Arc::<Frontend>::from_ref(state).blocklist.get_policy().enrichment.settings,
+            &Arc::<MaterializedViews>::from_ref(state).blocklist.get_policy().enrichment.settings,
         ))
         .map_err(ApiError::from_invalid_request)?;
         Ok(Self(Filter { range: query.search, policy }, parse_pairs(other_pairs)?))

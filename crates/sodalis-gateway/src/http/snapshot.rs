@@ -14,6 +14,6 @@ pub async fn create_snapshot(State(api): State<Api>) -> ApiResult<Response> {
         .map_err(|_| ApiError::from_unavailability("another snapshot is being sent"))?;
     Ok(stream_response("application/octet-stream", |body| async move {
         let _guard = guard;
-        send_from_thread(body, move |output| api.frontend.store.write_snapshot(output)).await
+        send_from_thread(body, move |output| api.views.store.write_snapshot(output)).await
     }))
 }

@@ -45,7 +45,7 @@ pub async fn search_sources(
     Path(selector): Path<String>,
     FilteredQuery(filter, page): FilteredQuery<PageQuery>,
 ) -> ApiResult<Json<SourcePage>> {
-    let (gateway, policy) = (&api.frontend.gateway, api.frontend.blocklist.get_policy());
+    let (gateway, policy) = (&api.views.gateway, api.views.blocklist.get_policy());
     let entry = find_entry(gateway, &selector).await?;
     let result = gateway.load_result(&entry).await?;
     let candidates = filter.select_range(&result.sources, |source| source.prefix);
@@ -79,13 +79,13 @@ pub async fn export_sources(
     Path(selector): Path<String>,
     FilteredQuery(filter, ExportQuery {}): FilteredQuery<ExportQuery>,
 ) -> ApiResult<Response> {
-    let entry = find_entry(&api.frontend.gateway, &selector).await?;
+    let entry = find_entry(&api.views.gateway, &selector).await?;
     let (epoch, status) = (entry.epoch, entry.outcome.get_status());
     if status != Status::Published {
         let cause = format!("epoch {epoch} is {status}, so its sources are unknown");
         return Err(ApiError::from_missing_resource(cause));
     }
-    let enrichment = api.frontend.blocklist.get_policy().enrichment.clone();
+    let enrichment = api.views.blocklist.get_policy().enrichment.clone();
     let document =
         api.load_document(&entry, DocumentFormat::SourcesCsv(filter.into(), enrichment)).await?;
     Ok(stream_response(Format::Csv.get_content_type(), |body| async move {

@@ -14,10 +14,10 @@ use sodalis_protocol::{Epoch, Name, PerGroup};
 use sodalis_sketch::Activity;
 
 use crate::blocklist::{BlocklistImpact, OutputHealth};
-use crate::frontend::{EpochStatistics, OwnFloodSummary, OwnSource, WebhookHealth};
 use crate::groups::GroupHealth;
 use crate::health::Problem;
-use crate::{Frontend, ReloadStatus};
+use crate::views::{EpochStatistics, OwnFloodSummary, OwnSource, WebhookHealth};
+use crate::{MaterializedViews, ReloadStatus};
 
 #[derive(Serialize)]
 pub struct GatewayStatus {
@@ -56,14 +56,14 @@ pub struct GatewayStatus {
     detection_warnings: Vec<String>,
 }
 
-pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewayStatus> {
-    let gateway = &frontend.gateway;
+pub async fn get_status(State(views): State<Arc<MaterializedViews>>) -> Json<GatewayStatus> {
+    let gateway = &views.gateway;
     let consortium = gateway.get_consortium();
     let configuration = consortium.get_configuration(gateway.get_current_epoch());
-    let epochs = frontend.timeline.list_epochs();
-    let policy = frontend.blocklist.get_policy();
+    let epochs = views.timeline.list_epochs();
+    let policy = views.blocklist.get_policy();
     let groups = gateway.get_group_health();
-    let intake = frontend.intake.get_status();
+    let intake = views.intake.get_status();
     Json(GatewayStatus {
         member: gateway.member.clone(),
         time: gateway.get_time(),
@@ -74,24 +74,24 @@ pub async fn get_status(State(frontend): State<Arc<Frontend>>) -> Json<GatewaySt
         groups,
         activity: epochs.last().map(|newest| newest.activity.clone()).unwrap_or_default(),
         epochs,
-        problems: gateway.list_problems(&frontend.intake),
+        problems: gateway.list_problems(&views.intake),
         alarm_epochs: gateway.alarms.lock().keys().copied().collect(),
-        own_floods: frontend.own_floods.summarize_floods(),
-        own_source_count: frontend.own_sources.count_recent(),
-        own_sources: frontend.own_sources.list_recent(),
-        last_event_id: frontend.events.get_last_id(),
-        blocklist: frontend.blocklist.get_blocklist().map(|list| list.summary.clone()),
-        blocklist_impact: frontend.blocklist.compute_impact(),
-        blocklist_outputs: frontend.blocklist.list_output_health(),
-        blocklist_value: *frontend.value_meter.value.lock(),
+        own_floods: views.own_floods.summarize_floods(),
+        own_source_count: views.own_sources.count_recent(),
+        own_sources: views.own_sources.list_recent(),
+        last_event_id: views.events.get_last_id(),
+        blocklist: views.blocklist.get_blocklist().map(|list| list.summary.clone()),
+        blocklist_impact: views.blocklist.compute_impact(),
+        blocklist_outputs: views.blocklist.list_output_health(),
+        blocklist_value: *views.value_meter.value.lock(),
         blocklist_warning: (policy.settings.check_member_bands(configuration))
             .unwrap_or_else(|error| Some(error.to_string())),
         has_databases: policy.enrichment.settings.has_databases(),
         tags: policy.enrichment.settings.list_tags(),
-        webhooks: frontend.receivers.list_health(),
+        webhooks: views.receivers.list_health(),
         retention: gateway.get_ledger().get_retention_status(),
-        reload: frontend.reloader.get_status(),
-        history_errors: frontend.storage_errors.lock().values().cloned().collect(),
+        reload: views.reloader.get_status(),
+        history_errors: views.storage_errors.lock().values().cloned().collect(),
         detection_warnings: intake.evidence.warnings.iter().map(ToString::to_string).collect(),
         intake,
     })

@@ -225,9 +225,9 @@ pub async fn get_timeline(
              seconds in 1 to {MAX_INTERVAL_COUNT} whole steps"
         )));
     }
-    let feed = &api.frontend.events;
+    let feed = &api.views.events;
     wait_for_log(feed).await?;
-    let now = api.frontend.gateway.get_time();
+    let now = api.views.gateway.get_time();
     loop {
         // The job holds the lock, so a client that disconnects loses none of its progress.
         let mut summary = api.event_summary.clone().lock_owned().await;
@@ -237,7 +237,7 @@ pub async fn get_timeline(
         let (has_more, summary) =
             feed.use_log(read).await.map_err(ApiError::from_unavailability)?;
         if !has_more {
-            return Ok(Json(summary.create_timeline(&query, api.frontend.gateway.get_time())));
+            return Ok(Json(summary.create_timeline(&query, api.views.gateway.get_time())));
         }
     }
 }

@@ -48,7 +48,7 @@ fn parse_period(
     since: Option<String>,
     until: Option<String>,
 ) -> ApiResult<(Range<Timestamp>, Timestamp)> {
-    let (gateway, now) = (&api.frontend.gateway, api.frontend.gateway.get_time());
+    let (gateway, now) = (&api.views.gateway, api.views.gateway.get_time());
     let until = parse_time_parameter("until", until.as_deref(), gateway)?.unwrap_or(now);
     let since = parse_time_parameter("since", since.as_deref(), gateway)?
         .unwrap_or(until.checked_sub(DEFAULT_PERIOD).unwrap_or(Timestamp::MIN));
@@ -63,7 +63,7 @@ async fn read_trends<T: Send + 'static>(
     api: &Api,
     read: impl FnOnce(&Trends) -> anyhow::Result<T> + Send + 'static,
 ) -> ApiResult<Json<T>> {
-    let (host, store) = (&api.frontend.gateway.host, api.frontend.store.clone());
+    let (host, store) = (&api.views.gateway.host, api.views.store.clone());
     let read_store = async {
         let output = host.run_blocking(move || read(&store.trends)).await;
         output.map(Json).map_err(ApiError::from_unavailability)

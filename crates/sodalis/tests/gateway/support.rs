@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use serde_json::Value;
 use sodalis_collector::Collector;
 use sodalis_gateway::http::{ApiTokens, serve_api};
-use sodalis_gateway::{Frontend, Gateway, GatewayConfig, GatewayParameters, ReportSource};
+use sodalis_gateway::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
 use sodalis_host::SystemHost;
 use sodalis_intake::{ClosedEpoch, Intake, IntakeParameters};
@@ -119,7 +119,7 @@ pub struct TestGateway {
     pub keys: TestConsortium,
     pub intake: Intake,
     gateway: Arc<Gateway>,
-    frontend: Arc<Frontend>,
+    views: Arc<MaterializedViews>,
     consortium: watch::Sender<Arc<Consortium>>,
     /// The newest epoch that this instance has been given with findings.
     published_epoch: AtomicU64,
@@ -177,7 +177,7 @@ impl TestGateway {
     pub fn wait_for_store(&self) {
         let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
         wait_until("the store has every result", || {
-            self.frontend
+            self.views
                 .get_next_event_epoch()
                 .is_none_or(|epoch| epoch > published_epoch)
                 .then_some(())
@@ -229,9 +229,9 @@ impl TestGateway {
             stop_millis,
             listener.try_clone().unwrap(),
         );
-        let (gateway, frontend, intake, collector) = runtime.block_on(start);
+        let (gateway, views, intake, collector) = runtime.block_on(start);
         if groups == Groups::InStep {
-            wait_until("the event log is open", || frontend.get_next_event_epoch());
+            wait_until("the event log is open", || views.get_next_event_epoch());
         }
         let token = config.find_token_path().map(|path| std::fs::read_to_string(path).unwrap());
         Self {
@@ -240,7 +240,7 @@ impl TestGateway {
             keys,
             intake,
             gateway,
-            frontend,
+            views,
             consortium,
             published_epoch: AtomicU64::new(0),
             collector,
@@ -470,7 +470,7 @@ async fn start_tasks(
     groups: Groups,
     stop_millis: Option<u64>,
     listener: std::net::TcpListener,
-) -> (Arc<Gateway>, Arc<Frontend>, Intake, Collector) {
+) -> (Arc<Gateway>, Arc<MaterializedViews>, Intake, Collector) {
     let (host, party) = (
         SystemHost::open_directory(&config.data_directory).unwrap(),
         Party::Member(config.member.clone()),
@@ -516,19 +516,19 @@ async fn start_tasks(
         Arc::new(intake.clone()),
     )
     .unwrap();
-    let frontend =
-        Frontend::open_for_gateway(gateway.clone(), intake.clone(), config, &mut registry)
+    let views =
+        MaterializedViews::open_for_gateway(gateway.clone(), intake.clone(), config, &mut registry)
             .await
             .unwrap();
     let monitoring = create_monitoring_router(registry, || Ok(()));
     tokio::spawn(serve_api(
         TcpListener::from_std(listener).unwrap(),
-        frontend.clone(),
+        views.clone(),
         monitoring,
         token,
     ));
-    tokio::spawn(frontend.clone().run_tasks());
-    (gateway, frontend, intake, collector)
+    tokio::spawn(views.clone().run_tasks());
+    (gateway, views, intake, collector)
 }
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {

@@ -5,10 +5,10 @@ use std::convert::Infallible;
 
 use sodalis_protocol::Epoch;
 
-use super::Frontend;
+use super::MaterializedViews;
 use super::own_floods::END_EPOCH_COUNT;
 
-impl Frontend {
+impl MaterializedViews {
     pub(super) async fn follow_own_floods(&self) -> Infallible {
         let mut evidence_watch = self.intake.watch_evidence();
         loop {
@@ -17,7 +17,7 @@ impl Frontend {
                 let timing = self.gateway.get_consortium().get_configuration(epoch).timing;
                 self.own_floods.add_evidence(epoch, &evidence.flooded_destinations, timing);
             }
-            evidence_watch.changed().await.expect("the intake outlives the frontend");
+            evidence_watch.changed().await.expect("the intake outlives the views");
         }
     }
 

@@ -14,7 +14,7 @@ use super::message::{EventMessage, Refusal, send_on_thread};
 use super::settings::Start;
 use super::syslog::SyslogServer;
 use super::template::BodyTemplate;
-use crate::frontend::TypeFilter;
+use crate::views::TypeFilter;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);

@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use sodalis_history::ListValue;
 use sodalis_protocol::Epoch;
 
-use super::Frontend;
+use super::MaterializedViews;
 use crate::metrics::add_metric;
 
 /// A report is read this fraction of an epoch after its close. Even at a low priority, that would
@@ -41,7 +41,7 @@ impl ValueMeter {
     }
 }
 
-impl Frontend {
+impl MaterializedViews {
     pub(super) async fn measure_value(&self) -> Infallible {
         let (host, store) = (&self.gateway.host, self.store.clone());
         let epoch_seconds = self.gateway.get_consortium().get_latest().timing.epoch_seconds;

@@ -6,9 +6,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::Serialize;
 
 use crate::Gateway;
-use crate::frontend::events::EventFeed;
-use crate::frontend::own_floods::OwnFloods;
-use crate::frontend::own_sources::OwnSources;
+use crate::views::events::EventFeed;
+use crate::views::own_floods::OwnFloods;
+use crate::views::own_sources::OwnSources;
 
 #[derive(Clone, Serialize)]
 pub struct WebhookHealth {

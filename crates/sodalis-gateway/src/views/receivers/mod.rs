@@ -27,7 +27,7 @@ use self::delivery::{EventDelivery, EventSink};
 use self::http::HttpEndpoint;
 use self::settings::Format;
 pub use self::settings::WebhookSettings;
-use super::Frontend;
+use super::MaterializedViews;
 use crate::GatewayConfig;
 use crate::metrics::add_metric;
 
@@ -93,7 +93,7 @@ impl Receivers {
     }
 }
 
-impl Frontend {
+impl MaterializedViews {
     /// Stops the running receivers. Each new one continues at the stored position of its `url` and
     /// `types`, so it may repeat a request that was in progress.
     pub fn replace_receivers(&self, PreparedReceivers(receivers): PreparedReceivers) {

@@ -55,7 +55,7 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_BLOCKING_THREAD_COUNT: usize = 1024;
 
 /// The state behind the HTTP API.
-pub struct Frontend {
+pub struct MaterializedViews {
     pub(crate) gateway: Arc<Gateway>,
     pub(crate) intake: Intake,
     pub(crate) blocklist: BlocklistService,
@@ -88,7 +88,7 @@ impl Drop for AwaitedResult<'_> {
     }
 }
 
-impl Frontend {
+impl MaterializedViews {
     pub async fn open_for_gateway(
         gateway: Arc<Gateway>,
         intake: Intake,
@@ -139,7 +139,7 @@ impl Frontend {
                 never = self.run_receivers() => never,
             }
         };
-        sodalis_host::run_at_low_priority("frontend", MAX_BLOCKING_THREAD_COUNT, run_all).await
+        sodalis_host::run_at_low_priority("views", MAX_BLOCKING_THREAD_COUNT, run_all).await
     }
 
     /// Returns the first epoch of the ledger whose sources can still be listed.

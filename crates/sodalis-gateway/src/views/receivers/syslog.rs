@@ -8,7 +8,7 @@ use sodalis_history::EventType;
 
 use super::WebhookSettings;
 use super::message::{EventMessage, REQUEST_TIMEOUT, Refusal};
-use crate::frontend::EventHeader;
+use crate::views::EventHeader;
 
 const DEFAULT_PORT: u16 = 514;
 /// The facility `daemon`, which is added to a severity.

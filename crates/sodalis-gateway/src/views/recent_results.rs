@@ -9,7 +9,7 @@ use sodalis_protocol::ledger::{Entry, EpochResult};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::Frontend;
+use super::MaterializedViews;
 use crate::blocklist::Readiness;
 use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
 
@@ -20,7 +20,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const OLD_RESULT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OLD_RESULT_TIMEOUT_COUNT: u32 = 5;
 
-impl Frontend {
+impl MaterializedViews {
     pub(super) async fn follow_recent_results(&self) -> Infallible {
         let _ = timeout(CATCH_UP_TIMEOUT, self.gateway.wait_for_catch_up()).await;
         let (sender, receiver) = watch::channel(Epoch(0));

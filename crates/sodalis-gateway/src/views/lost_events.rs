@@ -6,7 +6,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::ledger::Status;
 
-use super::Frontend;
+use super::MaterializedViews;
 use crate::results::{EntryCursor, LEDGER_RETRY_DELAY};
 
 /// Returns to how many published epochs a process that stops may have contributed without recording
@@ -15,7 +15,7 @@ fn count_unrecordable_epochs(timing: Timing) -> u64 {
     timing.vote_deadline_ms.div_ceil(timing.epoch_seconds * 1000) + 1
 }
 
-impl Frontend {
+impl MaterializedViews {
     /// Records a loss of events if the store, which ends before `next_epoch`, seems to be an old one.
     pub(super) async fn check_for_lost_events(&self, next_epoch: Option<Epoch>) {
         let has_lost_events = loop {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_collector::CollectorSettings;
 use tokio::sync::watch;
 
-use super::{Frontend, PreparedReceivers};
+use super::{MaterializedViews, PreparedReceivers};
 use crate::GatewayConfig;
 use crate::blocklist::Policy;
 use crate::metrics::add_metric;
@@ -69,7 +69,7 @@ impl Reloader {
     }
 }
 
-impl Frontend {
+impl MaterializedViews {
     /// Yields the `[collector]` table of each reload.
     pub fn watch_collector_settings(&self) -> watch::Receiver<Option<CollectorSettings>> {
         self.reloader.collector_settings.subscribe()
@@ -96,9 +96,9 @@ impl Frontend {
     }
 
     async fn prepare_config(self: &Arc<Self>) -> anyhow::Result<PreparedConfig> {
-        let frontend = self.clone();
+        let views = self.clone();
         let read_files = move || {
-            let (gateway, start_config) = (&frontend.gateway, &frontend.reloader.start_config);
+            let (gateway, start_config) = (&views.gateway, &views.reloader.start_config);
             let config = GatewayConfig::read_file(&start_config.path)?;
             let (member, expiry_seconds) = (&config.member, config.blocklist.expiry_seconds);
             ensure!(

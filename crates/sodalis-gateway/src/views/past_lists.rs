@@ -8,11 +8,11 @@ use sodalis_blocklist::{Blocklist, Listings, StoredEntry};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 
-use super::Frontend;
+use super::MaterializedViews;
 use crate::results::EntryCursor;
 
 pub(super) struct PastLists<'a> {
-    frontend: &'a Frontend,
+    views: &'a MaterializedViews,
     first_missed_epoch: Epoch,
     listings: Listings,
     announced: Vec<StoredEntry>,
@@ -22,20 +22,18 @@ pub(super) struct PastLists<'a> {
 
 impl<'a> PastLists<'a> {
     /// Reads the earlier results on which the list of `first_missed_epoch` depends.
-    pub async fn load_before_epoch(frontend: &'a Frontend, first_missed_epoch: Epoch) -> Self {
-        let Frontend { gateway, blocklist: service, .. } = frontend;
-        let store = frontend.store.clone();
-        let announced = frontend
+    pub async fn load_before_epoch(
+        views: &'a MaterializedViews,
+        first_missed_epoch: Epoch,
+    ) -> Self {
+        let MaterializedViews { gateway, blocklist: service, .. } = views;
+        let store = views.store.clone();
+        let announced = views
             .retry_storage_job("read the stored entries", move || store.list_entries(Epoch(0)))
             .await;
         let prefixes = announced.iter().map(|entry| entry.prefix).collect();
-        let mut lists = Self {
-            frontend,
-            first_missed_epoch,
-            listings: Listings::default(),
-            announced,
-            prefixes,
-        };
+        let mut lists =
+            Self { views, first_missed_epoch, listings: Listings::default(), announced, prefixes };
         let window_start = service.get_window_start(first_missed_epoch);
         let mut cursor =
             EntryCursor::new(&gateway.ledger, service.get_slow_window_start(window_start));
@@ -44,7 +42,7 @@ impl<'a> PastLists<'a> {
         {
             let load =
                 || gateway.load_sources(&entry, service.get_policy().settings.include_prefixes);
-            if let Some(result) = frontend.wait_for_result("the event log", load, pending()).await {
+            if let Some(result) = views.wait_for_result("the event log", load, pending()).await {
                 lists.add_result(result).await;
             }
         }
@@ -54,7 +52,7 @@ impl<'a> PastLists<'a> {
     /// Takes the results in order. Returns the list just after `result`, if that is a missed and
     /// published one.
     pub async fn derive_list(&mut self, result: Arc<EpochResult>) -> Option<Arc<Blocklist>> {
-        let (service, epoch) = (&self.frontend.blocklist, result.epoch);
+        let (service, epoch) = (&self.views.blocklist, result.epoch);
         if epoch < self.first_missed_epoch || result.status != Status::Published {
             return None;
         }
@@ -68,7 +66,7 @@ impl<'a> PastLists<'a> {
     }
 
     async fn add_result(&mut self, result: Arc<EpochResult>) {
-        let service = &self.frontend.blocklist;
+        let service = &self.views.blocklist;
         let (policy, window_start) = (service.get_policy(), service.get_window_start(result.epoch));
         let mut listings = std::mem::take(&mut self.listings);
         let slow_epoch_count = service.count_slow_scan_epochs(result.epoch);
@@ -82,6 +80,6 @@ impl<'a> PastLists<'a> {
             );
             listings
         };
-        self.listings = self.frontend.gateway.host.run_blocking(add_sources).await;
+        self.listings = self.views.gateway.host.run_blocking(add_sources).await;
     }
 }

@@ -12,7 +12,7 @@ use sodalis_history::{EpochFindings, EpochUpdate, ListUpdate, Position, Update};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 
-use super::Frontend;
+use super::MaterializedViews;
 use super::past_lists::PastLists;
 use crate::blocklist::{BlocklistVersion, Readiness};
 use crate::clock::convert_to_timestamp;
@@ -65,7 +65,7 @@ impl LoadedList {
     }
 }
 
-impl Frontend {
+impl MaterializedViews {
     /// Returns the entries before the start. It is empty if the gateway was stopped for so long that
     /// listings may have been interrupted.
     pub(super) async fn read_previous_entries(&self) -> Vec<StoredEntry> {

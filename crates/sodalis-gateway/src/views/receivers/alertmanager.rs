@@ -19,7 +19,7 @@ use super::http::HttpEndpoint;
 use super::message::send_on_thread;
 use super::sentences::{describe_flood, format_rates, join_sentences};
 use crate::clock::convert_to_timestamp;
-use crate::frontend::OwnFloodSummary;
+use crate::views::OwnFloodSummary;
 
 const API_PATH: &str = "/api/v2/alerts";
 /// The alerts are posted after every epoch, and after this long without one.

@@ -222,7 +222,7 @@ impl FloodFollower {
     /// Waits until the last closed epoch is not `previous`, and then for that epoch's result.
     pub async fn wait_for_epoch(&mut self, previous: Epoch) -> Epoch {
         let closed = self.0.wait_for(|table| table.closed_epoch != previous).await;
-        let epoch = closed.expect("the frontend outlives its tasks").closed_epoch;
+        let epoch = closed.expect("the views outlives its tasks").closed_epoch;
         let _ = timeout(RESULT_TIMEOUT, self.0.wait_for(|table| table.final_epoch >= epoch)).await;
         epoch
     }
