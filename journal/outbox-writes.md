@@ -22,3 +22,13 @@ With 30,000 scanning hosts, a gateway now writes 0.5 MB in an epoch.
 If a gateway crashes within 0.5 s of sending its header, and a shard has not arrived, it cannot send that shard again. The member is then absent from that epoch, and the groups wait for it until the seal deadline. Before, that window lasted as long as the write.
 
 The first version derived a lost record only from the shares, so a damaged record of a prompt upload was not restored. An existing test found that.
+
+## Shards in transit
+
+That window is now closed. With the header, a gateway also writes the shards that three groups have not acknowledged yet, to a file that it does not sync. The file must only outlive the process, because a machine takes longer to restart than the groups wait. It is deleted with the epoch, normally before the kernel writes it back.
+
+Writing all shares that way would be simpler. But the kernel counts such bytes as written, and only later as cancelled, so every epoch would show 4 MB in the usual tools. On links with a queue, most shards are in transit, and that still happens.
+
+The first version trusted the file. An existing test cut the power, and the gateway resent torn shares, so it now checks every commitment.
+
+On separate machines, 40 members' certificates took 0.6 s from the header, so gateways stored all shares in healthy epochs. That delay is now 0.7 s, and longer in a large consortium.

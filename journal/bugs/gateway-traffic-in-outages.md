@@ -1,6 +1,6 @@
 # A gateway sends over 4 times its usual traffic to groups that cannot work
 
-**Fixed for the bytes of an upload by [one budget](#one-budget). The number of calls has no hard limit.**
+**Fixed for the bytes of an upload by [one budget](#one-budget). Polls and tunnel searches have [budgets too](#budgets-for-calls).**
 
 - **Found by** the scenarios `starvation` and `clocks-ahead`, whose bound for members [was then raised](../changed-fault-tests.md) from 4 to 7.
 - **Causes:** each silent or stalling node had its own searches for a tunnel, mostly through nodes in the same state. Polls kept their period of 200 ms in every late epoch.
@@ -36,3 +36,11 @@ Two changes keep the budget for that case. A shard of an accepted submission goe
 A shard that is refused twice, or while the polls fail, waits for a poll that succeeds. The test of that failure, in which two groups lose a shard five times, passes with the limit.
 
 A budget that all open epochs share was rejected on paper: the retries of a hopeless epoch, or of filler, would leave none for the next submission.
+
+## Budgets for calls
+
+With four groups, three of 6,400 `mixed` seeds exceeded the bound on a gateway's calls. Two had up to 197 calls to forwarders in 10 s, because the first search for each node was exempt from the budget. The third had 151 polls from a gateway that restarted twice.
+
+All searches of a process now share 4 calls a second, with a burst of twice the known nodes and at least 40. A search that finds a tunnel is refunded. All overdue uploads to one group share 2 polls a second, and a group that only waits for the others is polled half as often.
+
+The three seeds went from 422%, 408% and 405% to 245%, 155% and 223%, but a seed draws other faults after a change. The worst of 80 new seeds had 298%. Status and ledger polls have their own backoff and no shared budget, and a restart renews every budget, so the bound of 4 is tested and not proved.
