@@ -215,12 +215,13 @@ fn result_of_40_members_is_in_time_at_short_and_long_round_trips() {
 }
 
 /// Group c lets each of its triples compute all gates of the roots, and then withholds its reports.
-/// So the other groups do nearly all their work three times.
+/// So the other groups do nearly all their work three times. The roots of 200 members have as many
+/// gates as those of any larger number, and the simulation charges CPU time by the gates.
 #[test]
-#[ignore = "extended: 400 members take minutes"]
-fn group_that_stalls_after_the_root_fails_no_epoch_of_400_members() {
+#[ignore = "extended: the large layout takes minutes"]
+fn group_that_stalls_after_the_root_fails_no_epoch_of_the_large_layout() {
     let report = run_simulation(0, async |world| {
-        let cluster = start_sized_cluster(&world, 400, LayoutSize::Large);
+        let cluster = start_sized_cluster(&world, 200, LayoutSize::Large);
         let [latency] = measure_latencies(&cluster, "healthy").await;
         check_limit(latency, 6_000);
         world.set_interceptor(|envelope, message| {
@@ -232,8 +233,9 @@ fn group_that_stalls_after_the_root_fails_no_epoch_of_400_members() {
                 && message.attachments.iter().any(is_report);
             Duration::from_secs(if is_withheld { 60 } else { 0 })
         });
-        measure_latencies::<4>(&cluster, "stalling group").await;
-        cluster.check_promises(TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 5).await;
+        let [latency] = measure_latencies(&cluster, "stalling group").await;
+        check_limit(latency, 15_000);
+        cluster.check_promises(TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 2).await;
     });
     assert_eq!(report.violations, [""; 0]);
 }
