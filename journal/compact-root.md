@@ -8,7 +8,7 @@ The aim was a layout of 3 MB, which no layout with that bitmap can meet.
 
 | Root | Upload | Status |
 | --- | ---: | --- |
-| The bitmap, with the large layout's smaller tables | 5.9 MB | Built, and available through the settings |
+| The bitmap, with the large layout's smaller tables | 6.1 MB | Built, and available through the settings |
 | A mask of 16-cell rows, and a Reed-Solomon polynomial for the rows | 2.4 MB, computed | The [prototype](../experiments/sharing/README.md) `polynomial_root` |
 | **A mask of 64-cell words, and a retrieval table for the words** | 2.8 MB | Chosen |
 | A bitmap of /22s, opened first | About 3 MB | Not built. It opens prefixes that are not in the result, and with many members nearly all of them. |
@@ -22,6 +22,33 @@ large sketch in 4 to 5 ms, where the polynomial alone took 22.
 
 Wide rows have a price: a sweep can cover 21% of the address space in one epoch, instead of 10%. Checking the density of the
 expanded cells would restore that bound, with a further AND gate for each word. It was not built.
+
+## Both sides of the trade-off
+
+    MIMALLOC_PURGE_DELAY=-1 cargo run --release -p sodalis-mpc --example descent -- uneven 400 4241 large 4
+
+In `uneven`, the largest member has 25,000 /24s and the median one 364. The figures are per group and epoch, on a loaded AMD EPYC (Zen 5), without TLS or disks.
+The first three rows have seeds 4241 to 4243, and the others one seed. Every result equals the plaintext merge. The last column adds the shares and their
+standby copies by calculation.
+
+| Members, `min_reporters` | Layout | Upload, MB | MB before and after the manifest | CPU-seconds | Received, MB |
+| --- | --- | ---: | --- | --- | ---: |
+| 400, 4 | Default | 8.2 | 30, 413 | 4.7 to 5.0 | 2,630 |
+| | The bitmap with smaller tables | 6.1 | 18, 408 | 4.0 to 4.2 | 2,045 |
+| | **Large** | 2.8 | 18, 909 | 7.1 to 8.2 | 1,685 |
+| 400, 3 | Default | 8.2 | 65, 317 | 4.2 | 2,570 |
+| | Large | 2.8 | 33, 700 | 6.2 | 1,490 |
+| 2,000, 6 | Default | 8.2 | 272, 1,022 | 42, short of memory | 12,200 |
+| | The bitmap with smaller tables | 6.1 | 91, 975 | 19 | 9,160 |
+| | **Large** | 2.8 | 91, 1,728 | 38 | 5,610 |
+
+So the compact root trades bytes for CPU time. It meets the 3 MB, but **misses the target of 1,000 MB** for a group at 400 members, and its circuits take about
+twice the time of the bitmap's. It was chosen because the members' uplinks and the nodes' links fill first. The bitmap with smaller tables needs
+no code of its own, and suits operators with fast links and few cores.
+
+On a cluster of 4 × 3 nodes with four cores, 400 members with the large layout and `min_reporters = 4` had five exact results, after 7.0 to 17.5 s.
+The busiest group received 1.9 GB and took 36 CPU-seconds in an epoch. With the default layout, three of three epochs failed there. These machines
+had 10% to 60% steal time, so the times say little, but they showed an [overload that sustained itself](four-group-evaluation.md#load-that-demotes-healthy-nodes).
 
 ## Making it cheaper
 

@@ -166,18 +166,22 @@ impl<'a> Meter<'a> {
         (stall > MIN_STALL_DURATION).then_some(stall)
     }
 
-    /// Repeats the previous result if shares have passed the link at an acceptable rate meanwhile. The
-    /// probes then only measure the queue behind those shares.
+    /// Repeats the previous result if shares or circuit messages have passed the link at an acceptable
+    /// rate meanwhile, or if circuits have run for half of the time. The probes then only measure the
+    /// queue behind that work, and a demotion would add the node's shards to the load of the others.
     async fn measure_links_unless_busy(&self, is_loaded: bool, factor: f64) -> Option<Measurement> {
         let (speed, start_time) = (&self.context.speed, Instant::now());
         let counters =
             [&speed.received_bytes, &speed.delivered_bytes].map(|it| (it, it.get_count()));
+        let computations = &self.context.progress.computations;
+        let initial_busy_time = computations.get_busy_time();
         let result = self.measure_links(is_loaded, factor).await?;
         // The probe's payload passes the link twice.
         let min_count = (2 * PAYLOAD.len()) as f64
             * start_time.elapsed().div_duration_f64(Resource::LinkRate.get_acceptable_duration());
         let is_busy =
-            counters.iter().any(|(it, start)| (it.get_count() - start) as f64 > min_count);
+            counters.iter().any(|(it, start)| (it.get_count() - start) as f64 > min_count)
+                || computations.get_busy_time() > initial_busy_time + start_time.elapsed() / 2;
         Some(speed.history.borrow().find_latest().filter(|_| is_busy).unwrap_or(result))
     }
 

@@ -95,6 +95,7 @@ impl Evaluation {
         payloads: Vec<Bytes>,
     ) -> Result<(), CallError> {
         let (_, position) = self.authorize_counterpart(caller, session_id.triple)?;
+        self.context.speed.received_bytes.add_blobs(&payloads);
         limit_waiting(session_id, async {
             let session = wait_for_value(&self.sessions, |all| find_session(all, session_id)).await;
             let queue = wait_for_value(&session.receive_queues, |current| {

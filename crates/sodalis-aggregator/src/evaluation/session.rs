@@ -254,10 +254,13 @@ impl Session {
                 loop {
                     match send_request().await {
                         Err(CallError::Connection(_) | CallError::Timeout(_)) => {}
-                        result => return result.map(drop),
+                        Err(error) => return Err(error),
+                        Ok(_) => break,
                     }
                     backoff.wait_before_retry().await;
                 }
+                self.context.speed.delivered_bytes.add_blobs(&payloads);
+                Ok(())
             }
         };
         let messages = stream::poll_fn(|task_context| queue.poll_recv(task_context));

@@ -21,9 +21,9 @@ impl ByteCounter {
 
 #[derive(Default)]
 pub struct OwnSpeed {
-    /// The shares that have arrived.
+    /// The shares and circuit messages that have arrived.
     pub received_bytes: ByteCounter,
-    /// The shares whose copies a standby has confirmed.
+    /// The share copies and circuit messages that their receivers have confirmed.
     pub delivered_bytes: ByteCounter,
     pub history: watch::Sender<SpeedHistory>,
     /// Whether the epoch in progress has taken longer than usual, until a probe times out early.

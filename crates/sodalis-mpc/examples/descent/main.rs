@@ -41,7 +41,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         let traffic = match scenario.as_str() {
             "empty" => Traffic { shared_source_count: 0, private_source_count: 0, ..typical },
             "typical" => typical,
-            "uneven" => Traffic::create_uneven(typical.member_count),
+            // Like the flow generator's typical traffic: the largest member has 25,000 /24s, and
+            // most have a few hundred. Each further member adds to the released sources.
+            "uneven" => Traffic {
+                get_member_size: |index, _| (index + 1.0).powf(-0.8),
+                reach: 2_100.0,
+                private_source_count: 15_000,
+                ..typical
+            },
             "outbreak" => Traffic { outbreak_source_count: 1_000_000, ..typical },
             _ => return Err(format!("unknown scenario {scenario:?}").into()),
         };

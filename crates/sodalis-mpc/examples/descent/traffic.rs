@@ -34,17 +34,6 @@ impl Traffic {
         }
     }
 
-    /// Like the flow generator's typical traffic: the largest member has 25,000 /24s, and most have
-    /// a few hundred. Each further member adds to the released sources.
-    pub fn create_uneven(member_count: usize) -> Self {
-        Self {
-            get_member_size: |index, _| (index + 1.0).powf(-0.8),
-            reach: 2_100.0,
-            private_source_count: 15_000,
-            ..Self::create_typical(member_count)
-        }
-    }
-
     /// Returns the reports lazily; an outbreak's take 72 MB each.
     pub fn draw_reports(&self, seed: u64) -> impl Iterator<Item = Report> {
         let mut rng = StdRng::seed_from_u64(seed);

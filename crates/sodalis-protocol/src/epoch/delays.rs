@@ -79,11 +79,13 @@ impl DelayDetector {
             self.max_busy_time = self.max_busy_time.max(report.busy_time - *initial);
         }
         self.vote_time = self.vote_time.or(has_voted.then_some(now));
-        let (cause, idle_start_time) = match self.vote_time {
-            Some(vote_time) => (DelayCause::Undecided, vote_time),
-            None => (DelayCause::Idle, self.start_time + self.max_busy_time),
+        // The longer the work, the longer the wait for a counterpart that is merely slower.
+        let scaled_timeout = self.max_busy_time.clamp(self.idle_timeout, MAX_IDLE_TIMEOUT);
+        let (cause, report_time) = match self.vote_time {
+            Some(vote_time) => (DelayCause::Undecided, vote_time + self.idle_timeout),
+            None => (DelayCause::Idle, self.start_time + self.max_busy_time + scaled_timeout),
         };
-        if now >= idle_start_time + self.idle_timeout {
+        if now >= report_time {
             return Some(cause);
         }
         (time_until_deadline <= FINAL_REPORT_LEAD_TIME).then_some(DelayCause::Deadline)
@@ -120,6 +122,11 @@ mod tests {
     fn group_reports_once_its_busiest_node_has_idled_for_two_seconds() {
         assert_eq!(find_report([0, 0], u32::MAX), Some((DelayCause::Idle, 20)));
         assert_eq!(find_report([10, 50], u32::MAX), Some((DelayCause::Idle, 40)));
+    }
+
+    #[test]
+    fn idle_timeout_grows_with_the_busy_time_up_to_four_seconds() {
+        assert_eq!(find_report([0, 75], u32::MAX), Some((DelayCause::Idle, 160)));
     }
 
     #[test]
