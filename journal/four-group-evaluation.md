@@ -89,3 +89,24 @@ Release 0.3.0, whose upload is a tenth smaller, published its first epoch after 
 At 1 Gbit/s, each group demoted its busiest node, whose probes waited behind the shares. The moved shards then looked like a stall, which started all triples.
 A node now keeps its previous link result if shares have passed the link at an acceptable rate during the probe.
 The time that its gates need at 1 Gbit/s also counts as busy time. That second rule is for outbreaks, and no measured case needed it.
+
+## Load that demotes healthy nodes
+
+With the [large layout](compact-root.md), 400 members on starved machines took 7 s for the first epoch, and 12 to 17 s for the next four. A node's link probes
+waited behind its own circuits, and it was demoted. Its shards were redone, so the other groups idled for 2 s and started all triples, whose load kept the node demoted.
+
+The simulation shows the same demotions with 200 members, the large layout and a group that withholds its reports after the root's gates. That is the most expensive
+stall, because the others do nearly all their work three times. These are virtual times for one seed (`--test fault_latency -- --ignored group_that_stalls`).
+
+| Epoch | Close to result | Healthy nodes demoted |
+| --- | ---: | --- |
+| Healthy | 3.2 s | None |
+| With the stall, at first | 12.2 s | One in each primary |
+| With the stall, now | 11.3 s | None in the two honest primaries, which the test watches |
+
+Two rules changed together, and were not measured separately.
+
+- A node also keeps its previous link result if circuit messages have passed the link at an acceptable rate, or if circuits have run for half of the probe.
+- The idle timeout is at least the group's busy time, up to the same 4 s. A counterpart that is half as fast then starts no further triples.
+
+The threefold work remains. With 400 members, the simulation needed 31 GB and was stopped, so it is unknown whether such an epoch meets its deadline.

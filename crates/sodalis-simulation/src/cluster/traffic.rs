@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use sodalis_net::timeouts::COUNT_FRAME_INTERVAL;
 use sodalis_protocol::Party;
+use sodalis_sketch::ShardLayout;
 
 use super::Cluster;
 use crate::world::{FRAME_METHOD, TRAFFIC_PERIOD, Traffic};
@@ -60,7 +61,16 @@ impl Cluster {
     /// Every term is linear in the members, the nodes or the shards, except each member's shards.
     fn compute_healthy_traffic(&self, party: &Party) -> Traffic {
         let configuration = self.shared.consortium.get_latest();
-        let shard_count = configuration.create_layout(configuration.first_epoch).get_shard_count();
+        let layout = configuration.create_layout(configuration.first_epoch);
+        let shard_count = layout.get_shard_count();
+        // A compact root adds a product of 8 bytes for each member and word.
+        let count_product_bytes = |shard| match layout.get_shard_layout(shard) {
+            ShardLayout::Prefixes(family, _) if family.has_compact_root() => {
+                8 * family.count_root_words()
+            }
+            _ => 0,
+        };
+        let product_bytes: usize = (0..shard_count).map(count_product_bytes).sum();
         let (member_count, node_count) = (self.gateways.len(), self.nodes.a.len());
         match party {
             Party::Member(_) => Traffic {
@@ -72,7 +82,9 @@ impl Cluster {
                     + 150 * shard_count
                     + (10 + shard_count) * member_count,
                 // The levels; the speed probes; and a member's gates and result.
-                byte_count: 30_000_000 + 2_500_000 * node_count + 2_500_000 * member_count,
+                byte_count: 30_000_000
+                    + 2_500_000 * node_count
+                    + (2_500_000 + product_bytes) * member_count,
             },
         }
     }
