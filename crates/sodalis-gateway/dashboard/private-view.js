@@ -26,6 +26,15 @@ export function hasFlows(status) {
   return isRecent && listExporters(status).some(({ isSilent }) => !isSilent);
 }
 
+/**
+ * Returns whether several members have `vector` in the newest epoch. A flood's `shared` also covers earlier ones.
+ * @param {Status} status
+ * @param {string} vector
+ */
+export function isSharedNow({ activity: { floods, spoofed_floods } }, vector) {
+  return spoofed_floods.includes(vector) || floods.some((flood) => flood.vector === vector);
+}
+
 /** @param {Status} status */
 function renderFloods(status) {
   const { count, heaviest } = status.own_floods;
@@ -35,7 +44,8 @@ function renderFloods(status) {
     ["Packets", "number", (flood) => formatQuantity(flood.packets_per_second, "pps")],
     ["Bits", "number", (flood) => formatQuantity(flood.bits_per_second, "bit/s")],
     ["Since", "", (flood) => formatTime(flood.first_seen)],
-    ["Also at others", "", ({ shared }) => shared === null ? "unknown" : shared ? "yes" : "no"],
+    ["Also at others", "", ({ shared, vector }) =>
+      isSharedNow(status, vector) ? "yes" : shared === null ? "unknown" : shared ? "earlier" : "no"],
   ], hasFlows(status) ? "None now." : "Unknown: the gateway has no recent flow records.");
   setContent("floods", table, createNote(count > MAX_ROW_COUNT ? `These are the heaviest of ${formatCount(count)}.` : ""));
 }

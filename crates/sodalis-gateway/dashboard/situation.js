@@ -3,7 +3,7 @@
 import { isNextResultOverdue } from "./alerts.js";
 import { createElement, createExpandableList, createNote, setContent } from "./dom.js";
 import { formatCount, formatEvidence, formatQuantity, formatRates, formatTime } from "./format.js";
-import { hasFlows } from "./private-view.js";
+import { hasFlows, isSharedNow } from "./private-view.js";
 import { createAddressLink, createSearchUrl } from "./view.js";
 
 /** @import { Content } from "./dom.js" */
@@ -43,7 +43,7 @@ function describeOwnFloods(status) {
   }
   const lines = heaviest.slice(0, MAX_DETAIL_COUNT).map((flood) => createElement("p", "",
     createElement("span", "address", flood.destination), ` ${flood.spoofed ? "spoofed " : ""}${flood.vector}, `,
-    `${formatQuantity(flood.packets_per_second, "pps")}${flood.shared ? ", also at others" : ""}`));
+    `${formatQuantity(flood.packets_per_second, "pps")}${isSharedNow(status, flood.vector) ? ", also at others" : ""}`));
   const [start = ""] = heaviest.map((flood) => flood.first_seen).sort();
   // A flood is held for the flood window after its last packets.
   const end = heaviest.map((flood) => flood.last_seen).sort().at(-1) ?? "";

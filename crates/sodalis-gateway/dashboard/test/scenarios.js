@@ -286,6 +286,8 @@ async function assertFitsScreen(page, selector) {
 export async function followFloods({ page, proxy, waitForText, signIn, runStep }) {
   await page.setViewportSize({ width: 360, height: 740 });
   await signIn();
+  // A result from before the browser's start could be overdue by now.
+  await runStep("publish");
   await waitForText("#situation", /This member\s*Unknown.*Several members\s*No shared flood/);
   await runStep("flood");
   await waitForText("#situation .bad", /This member\s*Flooded now\s*198\.18\.\d\.0\/24 ntp, [\d.]+ Mpps.*And 2 more/);
@@ -304,6 +306,11 @@ export async function followFloods({ page, proxy, waitForText, signIn, runStep }
   proxy.mode = "reset";
   await waitForText("#situation", /This member\s*Unknown\s*The gateway does not answer/);
   proxy.mode = "forward";
+  await runStep("share flood");
+  await waitForText("#situation .bad", "also at others");
+  await runStep("publish");
+  await waitForText("#floods", /198\.18\.0\.0\/24\s*ntp.*UTC\s*earlier/);
+  assert.doesNotMatch(await page.innerText("#situation"), /also at others/);
   await runStep("end flood");
   await waitForText("#situation", /This member\s*Not flooded.*Several members\s*Unknown\s*The newest epoch is failed/);
   await waitForText("#changes", "Own flood ended");

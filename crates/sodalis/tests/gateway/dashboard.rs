@@ -37,6 +37,7 @@ fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&mut TestGa
             "withhold" => drop(gateway.withhold_epoch()),
             "fail" => drop(gateway.fail_epoch()),
             "flood" => run_until_flooded(&gateway, 5, Some(&create_shared_flood(Vector::Syn))),
+            "share flood" => drop(gateway.publish_findings(&create_shared_flood(Vector::Ntp))),
             "end flood" => run_until_flooded(&gateway, 0, None),
             "wait" => gateway.set_time(FIRST_EPOCH, 3600),
             step => panic!("unknown step {step:?}"),
@@ -146,9 +147,7 @@ fn lost_node_and_one_missing_group_of_four_are_warnings() {
 
 #[test]
 fn first_screen_of_a_phone_and_the_timeline_follow_floods() {
-    run_scenario("followFloods", "", |gateway| {
-        gateway.publish_sources(create_scanners(30));
-    });
+    run_scenario("followFloods", "", |_| {});
 }
 
 #[test]
