@@ -54,6 +54,8 @@ With 30 members and nodes at 115 Mbit/s, the simulation sealed after 10 s and le
 
 That case now seals after 5.4 s with all members. At 70 Mbit/s the bytes need over 10 s, and members are still left out.
 
+A seed of the scenario `shared-cores` then lost two members by 0.2 s. Two groups demoted a slow node 2.4 s after the close, and the gateways' shards reached its successors just after the deadline. A demotion now extends the wait as a certificate does. A node's death does not, because that would add to the wait for an absent member after every lost leader.
+
 On separate machines, over half of 400 gateways uploaded to the spare without a fault, because the primaries' backlogs differed by over 0.5 s. That delay now grows to 1.2 s. A large consortium's durable copies, which added 300 MB of writes to an overloaded evaluation, now wait while the evaluation advances. Neither effect was measured by itself.
 
 ## What gave way above 1,000 members
@@ -66,7 +68,16 @@ On separate machines, over half of 400 gateways uploaded to the spare without a 
 | Proposals of 2 MiB, responses with a version, the timeline, concurrent handshakes | Sized for 5,000 members |
 | Each gateway polled each group's status every second during an epoch | Up to 2.6 s |
 
-RESULTS
+These simulated runs have four groups and links of 2 Gbit/s unless stated. Each is one seed. Every result was exact, with every member.
+
+| Members, layout, nodes | Case | Close to result, s |
+| --- | --- | --- |
+| 400, default, 3 | 1 Gbit/s | 7.6 |
+| 400, large, 3 | A group is killed | 3.7, 4.3 |
+| 400, large, 3 | A leader is killed in each epoch | 5.2, 5.3 |
+| 2,000, large with `min_reporters = 4`, 8 | Healthy; the group makes about 9,300 calls | 5.6 |
+
+5,000 members on 8 nodes, with the default layout's bytes, exceeded the links and had their epoch withheld. The large layout was not run at that size.
 
 ## Not built
 
