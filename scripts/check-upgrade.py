@@ -3,10 +3,11 @@
 
 It runs the commands of docs/runbooks/upgrade.md on the loopback interface, and finally raises the
 feature level. Every epoch must be published with its planted scanner, and only a member that is
-restarting may be absent or partial. The run takes about 12 minutes.
+restarting may be absent or partial. The run takes about 15 minutes.
 """
 
 import argparse
+import itertools
 import json
 import os
 import re
@@ -32,6 +33,9 @@ STEPS = re.findall(r"(?s)```sh\n(.*?)```", RUNBOOK.read_text())
 CHECK_HEALTH, INSTALL, RESTART, AWAIT_HEALTH, CHECK_RELEASE, PROPOSE, SIGN = STEPS
 # A gateway that stops this soon after a close may not have finished its upload.
 SEAL_DEADLINE_SECONDS = 3
+# Nodes stop at these times after a close, in turn: before and during the uploads, during the
+# evaluation, and while idle. So every mixture of releases in a group also completes an epoch.
+NODE_STOP_OFFSET_SECONDS = itertools.cycle([-0.1, 0.25, 0.5, 0.8, 5.0])
 # What next-release.patch logs. Each line shows that one addition met an old or a new peer.
 EXPECTED_LOG_TEXTS = [
     "next release: a collector's field is 0",
@@ -60,16 +64,15 @@ class Upgrade:
     def run_step(self, process: Process, script: str, **variables: str) -> str:
         environment = os.environ | variables | {
             "PATH": f"{process.directory}/bin:{os.environ['PATH']}",
+            "LINK": f"{process.directory}/bin/sodalis",
             "CONFIG": str(process.get_config_path()),
             "HTTP_LISTEN": f"127.0.0.1:{process.port + 1}",
             "no_proxy": "*",
         }
-        script = re.sub(r'apt-get install .*"\$PACKAGE"', 'ln -sf "$PACKAGE" bin/sodalis', script)
-        command = ["sh", "-euc", script]
-        return subprocess.check_output(command, cwd=process.directory, env=environment, text=True)
-
-    def fetch_status(self) -> dict[str, dict[str, dict[str, dict[str, dict[str, str]]]]]:
-        return dict(json.loads(self.consortium.run_online("b", "status", "--json")))
+        script = re.sub(r'apt-get install .*"\$PACKAGE"', 'ln -sf "$PACKAGE" "$LINK"', script)
+        # The parent has the party's own keys.
+        command, directory = ["sh", "-euc", script], process.directory.parent
+        return subprocess.check_output(command, cwd=directory, env=environment, text=True)
 
     def replace_binary(self, party: str, process: Process, binary: Path) -> None:
         """Follows "Upgrade a process"."""
@@ -77,6 +80,9 @@ class Upgrade:
             wait_until("health", lambda: "warning" not in self.run_step(process, CHECK_HEALTH))
         assert ": a valid " in self.run_step(process, INSTALL, PACKAGE=str(binary))
         assert RESTART.strip() == 'systemctl restart "sodalis@$ROLE"'
+        if party not in MEMBERS:
+            close_time = (get_current_epoch() + 1) * EPOCH_SECONDS
+            time.sleep(max(0, close_time + next(NODE_STOP_OFFSET_SECONDS) - time.time()))
         first_epoch = int(time.time() - SEAL_DEADLINE_SECONDS) // EPOCH_SECONDS
         stop_processes([process], is_crash=False)
         process.start_binary(process.directory / "bin/sodalis")
@@ -85,7 +91,8 @@ class Upgrade:
         if party in MEMBERS:
             self.excuse_member(party, first_epoch)
         else:
-            nodes = self.fetch_status()["releases"]["nodes"][party]
+            status = json.loads(self.consortium.run_online(party, "status", "--json"))
+            nodes = status["releases"]["nodes"][party]
             assert nodes[process.directory.name]["release"] == release, nodes
             assert re.search(f"group {party}: .*{release}", self.run_step(process, CHECK_RELEASE))
 

@@ -24,6 +24,14 @@
     allow_downgrade: true
   register: sodalis_common_package
 
+# The marker makes the next run restart the service if this one fails before it has done so.
+- name: Mark the service as outdated by the package  # noqa: no-handler
+  ansible.builtin.file:
+    path: /run/sodalis-outdated
+    state: touch
+    mode: "0600"
+  when: sodalis_common_package is changed
+
 - name: Create the key directory
   ansible.builtin.file:
     path: /etc/sodalis/keys
@@ -42,6 +50,15 @@
   with_fileglob: "{{ sodalis_directory }}/keys/*"
   diff: false
   register: sodalis_common_keys
+
+- name: Mark a collector as outdated by its keys, which only the other roles reload
+  ansible.builtin.file:
+    path: /run/sodalis-outdated
+    state: touch
+    mode: "0600"
+  when:
+    - sodalis_common_role == 'collector'
+    - sodalis_common_keys is changed
 
 # The process reads this file again by itself. It has the consortium's secret layout key.
 - name: Copy the consortium's configuration
@@ -87,6 +104,13 @@
   diff: false
   register: sodalis_common_config
 
+- name: Mark the service as outdated by its configuration  # noqa: no-handler
+  ansible.builtin.file:
+    path: /run/sodalis-outdated
+    state: touch
+    mode: "0600"
+  when: sodalis_common_config is changed
+
 - name: Enable and start the service
   ansible.builtin.systemd:
     name: sodalis@{{ sodalis_common_role }}
@@ -94,12 +118,16 @@
     state: started
   register: sodalis_common_service
 
+- name: Look for the marker
+  ansible.builtin.stat:
+    path: /run/sodalis-outdated
+  register: sodalis_common_marker
+
 # A first start awaits nothing, because a new group is healthy only once all its voters run.
 - name: Restart a service that was running with earlier files
   when:
     - sodalis_common_service.status.ActiveState | default('') == 'active'
-    - sodalis_common_package is changed or sodalis_common_config is changed
-      or (sodalis_common_keys is changed and sodalis_common_role == 'collector')
+    - sodalis_common_marker.stat.exists
   block:
     - name: Restart the service
       ansible.builtin.systemd:
@@ -114,3 +142,8 @@
       until: sodalis_common_health.status == 200
       retries: 60
       delay: 2
+
+- name: Remove the marker
+  ansible.builtin.file:
+    path: /run/sodalis-outdated
+    state: absent
