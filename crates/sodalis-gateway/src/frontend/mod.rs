@@ -3,6 +3,7 @@
 
 mod events;
 mod lost_events;
+mod own_flood_tasks;
 mod own_floods;
 mod own_sources;
 mod past_lists;
@@ -22,8 +23,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use sodalis_collector::intake::Intake;
 use sodalis_history::Store;
+use sodalis_intake::Intake;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::EpochResult;
 use tokio::sync::watch;

@@ -12,6 +12,7 @@ use sodalis_protocol::rpc::{Access, DecodeError, Lane, Rpc, decode_message, enco
 use sodalis_protocol::{Epoch, LossCause, Name};
 
 use crate::progress::{MAX_LOSS_COUNT, Progress};
+use crate::source_changes::SourceChanges;
 use crate::{Assignment, ClockReading, CollectorHealth, TrafficTotals};
 
 /// The longest encoding of a [`CollectorState`]. An epoch takes up to 10 bytes, and a cause one.
@@ -35,7 +36,7 @@ pub struct PushCounts {
 /// A part of the stream of encoded [`PushCounts`], or only padding. Numbers are little-endian arrays,
 /// whose encoding has a fixed size.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PushFrame {
+pub struct PushFrame {
     /// Drawn at the collector's start.
     pub instance: u64,
     /// The start of the first message that no gateway process has confirmed.
@@ -59,7 +60,7 @@ impl Rpc for PushFrame {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FrameReceipt {
+pub struct FrameReceipt {
     pub incarnation: u64,
     /// The position of the first byte of the stream that the gateway lacks.
     pub received_offset: [u8; 8],
@@ -68,7 +69,7 @@ pub(crate) struct FrameReceipt {
 /// Shows that a collector is running. It never queues behind a [`PushFrame`], so the gateway can
 /// tell a backlog from an outage.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
+pub struct Heartbeat {
     pub instance: u64,
     /// From the previous response, also of an earlier process of the collector.
     pub expected_collectors: BTreeSet<Name>,
@@ -108,7 +109,7 @@ impl Heartbeat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GatewayState {
+pub struct GatewayState {
     /// Drawn at the gateway's start.
     pub incarnation: u64,
     pub clock: ClockReading,
@@ -131,7 +132,7 @@ impl Rpc for Heartbeat {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetAssignment;
+pub struct GetAssignment;
 
 impl Rpc for GetAssignment {
     const METHOD: &'static str = "intake.assignment.v1";
@@ -141,9 +142,24 @@ impl Rpc for GetAssignment {
     type Response = (u64, Arc<Assignment>);
 }
 
+/// Asks for the steps from a known assignment's watched sources to the current ones.
+#[derive(Serialize, Deserialize)]
+pub struct GetSourceChanges {
+    pub incarnation: u64,
+    pub known_version: u64,
+}
+
+impl Rpc for GetSourceChanges {
+    const METHOD: &'static str = "intake.source_changes.v1";
+    const ACCESS: Access = Access::OwnParty;
+    const LANE: Lane = Lane::ControlPoll;
+    /// One step for each later version. After `None`, the caller needs [`GetAssignment`].
+    type Response = Option<Vec<Arc<SourceChanges>>>;
+}
+
 /// Asks for the configuration versions that follow `known_version`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetVersions {
+pub struct GetVersions {
     pub known_version: u32,
 }
 
