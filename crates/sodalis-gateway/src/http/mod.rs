@@ -4,6 +4,7 @@
 //! [`accept_connections`], `budget` and `documents` bound their memory.
 
 mod access;
+mod api;
 mod assets;
 mod blocklist;
 mod bouncers;
@@ -45,48 +46,34 @@ use tokio::net::TcpListener;
 pub use access::{ApiToken, ApiTokens};
 pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 
-use crate::{Frontend, Gateway};
+use crate::{Gateway, MaterializedViews};
+use api::Api;
 
 /// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
 /// for the allowlist, and one for the bouncers.
 const MAX_BLOCKING_THREAD_COUNT: usize = 3;
 
-/// The state of the handlers.
-#[derive(Clone)]
-struct Api {
-    frontend: Arc<Frontend>,
-    budget: budget::Budget,
-    documents: Arc<documents::DocumentCache>,
-    renderings: Arc<blocklist::SharedRenderings>,
-    bouncers: Arc<tokio::sync::Mutex<bouncers::Bouncers>>,
-    event_summary: Arc<tokio::sync::Mutex<timeline::EventSummary>>,
-    /// Admits one address lookup at a time, because each may read many results.
-    lookup_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Admits one snapshot at a time, because each has a thread and keeps old pages in use.
-    snapshot_lock: Arc<tokio::sync::Mutex<()>>,
-}
-
-impl FromRef<Api> for Arc<Frontend> {
+impl FromRef<Api> for Arc<MaterializedViews> {
     fn from_ref(api: &Api) -> Self {
-        api.frontend.clone()
+        api.views.clone()
     }
 }
 
 impl FromRef<Api> for Arc<Gateway> {
     fn from_ref(api: &Api) -> Self {
-        api.frontend.gateway.clone()
+        api.views.gateway.clone()
     }
 }
 
 /// Serves the API, the dashboard and the routes of `monitoring`.
 pub async fn serve_api(
     listener: TcpListener,
-    frontend: Arc<Frontend>,
+    views: Arc<MaterializedViews>,
     monitoring: Router,
     tokens: Option<ApiTokens>,
 ) -> std::io::Result<()> {
     let api = Api {
-        frontend,
+        views,
         budget: Default::default(),
         documents: Default::default(),
         renderings: Default::default(),
