@@ -55,4 +55,11 @@ message is stored with its tree of names.
 
 ## The check on real processes
 
-RESULTS
+`scripts/check-upgrade.py` runs 12 nodes, 6 gateways and a collector, here on three CPUs with 100,000 records a second for each member.
+
+- Its first version restarted each node as soon as the previous one was healthy. A whole group was then upgraded within one epoch, so no mixed group ever
+  evaluated one. Each node now stops at another moment after a close.
+- The patch first set its new field where a group's view of liveness is created. No node ever received the value, because each new node inherits that view
+  from its leader, and the first leader ran the old release. The check noticed, because it requires a log line for each addition with each kind of peer.
+- In that run all 79 epochs were published, but one lacked a member in the epoch after its restart: its sketch missed every slot, while a compiler shared the
+  three CPUs. Every gateway missed single slots in that run.

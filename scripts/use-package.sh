@@ -113,7 +113,8 @@ runuser -u sodalis -- sh -c "exec $start_command" 2>gateway.log &
 sodalis generate --udp 127.0.0.1:2055 --records-per-second 1000 --epochs 100 >/dev/null &
 run_join_command 4 || { tail gateway.log && exit 1; }
 sodalis status
-jobs -p | xargs kill
+mapfile -t process_ids < <(jobs -pr)
+kill "${process_ids[@]}"
 wait
 
 echo "== the demo, as an ordinary user"
