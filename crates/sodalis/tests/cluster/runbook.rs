@@ -39,7 +39,12 @@ fn try_step(cluster: &TestCluster, heading: &str, node: &str) -> Result<(), Stri
         let group = format!("group {}", &node[..1]);
         // On a loaded machine, one group may not report in time.
         let expected = expected.replace("groups a, b, c and d", "");
-        assert_output(&output, &expected.replace("group a", &group));
+        // As one line, the expected text must be contiguous.
+        assert_output(&output, &expected.replace("group a", &group).replace('\n', " "));
+        assert!(
+            !expected.contains("node a1") || output.contains(&format!("node {node} ")),
+            "{output}"
+        );
     }
     Ok(())
 }
