@@ -18,7 +18,14 @@ design had to leave the declarations alone.
 | postcard, ignoring trailing bytes | Only the last structure of a message could grow; a roster's node or a Raft record could not. |
 | **postbag's slim format** | postcard with a count and a length before each structure. No declaration changed, and `deny_unknown_fields` does not apply to positional fields. |
 
-MEASUREMENTS
+The format costs 2 bytes and one allocation for each structure. These are the best of 300 runs, on copies of the two largest kinds of message, for 2,000 members:
+
+| Message | Bytes: postcard, postbag | Encoding, µs | Decoding, µs |
+| --- | --- | --- | --- |
+| A manifest, which is one map | 78,039, 78,045 | 12, 41 | 284, 376 |
+| 2,000 certificate records, each of two structures | 354,002, 366,002 | 34, 591 | 845, 1,761 |
+
+So a node spends a few milliseconds more in an epoch of the largest consortium. Shares and gates are attachments, and are not encoded.
 
 Two `Deserialize` implementations borrowed `&[u8]`, which postbag cannot lend. Counts now take over the decoder's buffer, so they are still copied once.
 
@@ -48,4 +55,11 @@ message is stored with its tree of names.
 
 ## The check on real processes
 
-RESULTS
+`scripts/check-upgrade.py` runs 12 nodes, 6 gateways and a collector, here on three CPUs with 100,000 records a second for each member.
+
+- Its first version restarted each node as soon as the previous one was healthy. A whole group was then upgraded within one epoch, so no mixed group ever
+  evaluated one. Each node now stops at another moment after a close.
+- The patch first set its new field where a group's view of liveness is created. No node ever received the value, because each new node inherits that view
+  from its leader, and the first leader ran the old release. The check noticed, because it requires a log line for each addition with each kind of peer.
+- In that run all 79 epochs were published, but one lacked a member in the epoch after its restart: its sketch missed every slot, while a compiler shared the
+  three CPUs. Every gateway missed single slots in that run.
