@@ -24,3 +24,20 @@ The linters run beside the build of the tests, each with its own target director
 
 **Lucky timing.** One test killed a group between two epochs of 2 s, so it needed a result within 2 s of a close. It now has the
 default 10 s. The other tests of real processes wait for conditions, repeat an epoch until markers show that it is complete, or have deadlines of 20 to 60 s.
+
+That reading missed one case, which the first parallel run showed. Two privacy tests compare the evaluation's messages by position between
+epochs. If a node loads the manifest's inputs slowly, the evaluation has one more step, which follows timing and not traffic. With 14 clusters on
+4 busy CPUs, 2 and then 5 of 7 runs failed. The tests now repeat such an epoch, so a step that always followed the traffic would still fail them by a timeout.
+The first guess, that a group was taken for silent at the start, was wrong: forcing that failed nothing.
+
+## Times
+
+These are from one run of each on 32 CPUs, beside other builds that kept the load average between 50 and 85. No run on an idle machine had been made when this was written.
+
+| Phase | Seconds |
+| --- | ---: |
+| Linters, and the build of the tests in a fresh clone | 322 |
+| Tests that depend on real time, of which about 120 s were one failing test's timeout | 281 |
+| Tests that saturate the CPUs | 450 |
+
+The last phase took 5,700 CPU-seconds in an earlier run, which is 3 minutes on 32 idle CPUs.
