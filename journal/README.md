@@ -109,8 +109,8 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Speed of `verify` and the HTTP API](interface-speed.md)
 - [Own floods and their receivers](own-floods-and-receivers.md)
 - [The AS, country and tags of an entry](enrichment.md)
-- [Totals for 13 months](trends.md)
 - [Reloads, and restarts that keep the routes](reload.md)
+- [Totals for 13 months](trends.md)
 
 ### Installation and upgrades
 
