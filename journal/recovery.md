@@ -107,3 +107,17 @@ at least 15 s after its proposal, so a script that starts the nodes at once stil
 
 A gateway uploaded only if no group claimed to have its results. One group could make that claim, and give the results to nobody
 (`group_that_withholds_the_newest_results_blocks_no_recovery`). The gateway now uploads whenever two groups lack them, and to both, because one may discard the upload.
+
+## Size
+
+The redesign of configuration, restore and time was meant to need fewer lines than release 0.3.0. It needs more. These are the lines of each concern's dedicated files, without tests.
+
+| Concern | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Configuration | 2,676 | 2,773 |
+| Restore | 1,505 | 2,119 |
+| Time | 1,056 | 883 |
+| All | 5,237 | 5,775 |
+
+The collector's own copy of the version store and three loops that watched files were removed, which saved about 130 lines. Most of `ledger/restore.rs` had to stay:
+a checkpoint keeps the gateways' results only because they upload them. Merging its two upload paths was sketched, and came out no shorter.
