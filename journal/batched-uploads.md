@@ -43,7 +43,18 @@ The ticks cost 0.1 s. Of the copies before, 13,600 were needed and the rest were
 | Zeroing of fresh pages in the kernel | 4% | 16% |
 | Signatures | 0.8% | 0.8% |
 
-The fresh pages hide the other gains. Both builds still had jemalloc's decay of 60 s, which [purges reused pages too](allocator.md). Whether larger messages make that worse was not separated. That run also had only one or two members in a tick.
+Both builds still had jemalloc's decay of 60 s, which [purges reused pages too](allocator.md). That run also had only one or two members in a tick.
+
+Later runs of the same load set jemalloc's options at the start. Each run has two epochs, and the first two rows alternated.
+
+| Build and options | CPU-seconds | Resident memory of a group, GB |
+| --- | --- | ---: |
+| Before, decay of 900 s | 7.6, 7.0; 7.3, 8.1 | 1.9 to 2.0 |
+| After, decay of 900 s | 6.7, 8.0; 6.8, 9.2 | 1.4 to 1.5 |
+| After, decay of 60 s | 5.7, 6.4 | 1.3 |
+| After, decay of 900 s and 8 arenas | 6.3, 6.3 | 2.5 to 2.6 |
+
+Equal runs differ by more than the builds do, and the short decay was no worse here, so the fresh pages remain unexplained. Only the context switches and the memory fell clearly, each by over a quarter. More arenas cost memory for no clear gain, so the options stayed. Copies and zeroing in user space are 7% of the profile, and were not changed.
 
 ## Overloaded links
 
@@ -77,7 +88,7 @@ These simulated runs have four groups and links of 2 Gbit/s unless stated. Each 
 | 400, large, 3 | A leader is killed in each epoch | 5.2, 5.3 |
 | 2,000, large with `min_reporters = 4`, 8 | Healthy; the group makes about 9,300 calls | 5.6 |
 
-5,000 members on 8 nodes, with the default layout's bytes, exceeded the links and had their epoch withheld. The large layout was not run at that size.
+5,000 members on 8 nodes, with the default layout's bytes, exceeded the links and had their epoch withheld. A run on 16 nodes with faster links was stopped before its first result, and the large layout was not run at that size.
 
 ## Not built
 
