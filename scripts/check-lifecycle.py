@@ -16,7 +16,8 @@ from local_consortium import (
     Consortium,
     get_current_epoch,
     log_step,
-    stop_processes,
+    open_consortium,
+    parse_arguments,
 )
 
 
@@ -66,21 +67,9 @@ def run_lifecycle(consortium: Consortium, binary: Path, records_per_second: int)
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--old-binary", type=Path, required=True, help="release 0.3.0")
-    parser.add_argument("--binary", type=Path, default=Path("target/release/sodalis"))
-    parser.add_argument("--directory", type=Path, required=True, help="new; keeps data and logs")
-    parser.add_argument("--base-port", type=int, default=23000)
-    parser.add_argument("--records-per-second", type=int, default=100_000, help="of each member")
-    arguments = parser.parse_args()
-    arguments.directory.mkdir(parents=True)
-    consortium = Consortium(
-        arguments.directory.resolve(), arguments.old_binary.resolve(), arguments.base_port
-    )
-    try:
+    arguments = parse_arguments(parser, base_port=23000)
+    with open_consortium(arguments, arguments.old_binary) as consortium:
         run_lifecycle(consortium, arguments.binary.resolve(), arguments.records_per_second)
-    finally:
-        for generator in consortium.generators:
-            generator.kill()
-        stop_processes(consortium.list_processes(), is_crash=True)
 
 
 if __name__ == "__main__":

@@ -23,6 +23,8 @@ from local_consortium import (
     Process,
     get_current_epoch,
     log_step,
+    open_consortium,
+    parse_arguments,
     parse_fingerprint,
     stop_processes,
     wait_until,
@@ -175,22 +177,10 @@ def run_upgrades(consortium: Consortium, new_binary: Path, records_per_second: i
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=Path("target/release/sodalis"))
     parser.add_argument("--next-binary", type=Path, required=True, help="build-next-release.sh")
-    parser.add_argument("--directory", type=Path, required=True, help="new; keeps data and logs")
-    parser.add_argument("--base-port", type=int, default=23200)
-    parser.add_argument("--records-per-second", type=int, default=100_000, help="of each member")
-    arguments = parser.parse_args()
-    arguments.directory.mkdir(parents=True)
-    consortium = Consortium(
-        arguments.directory.resolve(), arguments.binary.resolve(), arguments.base_port
-    )
-    try:
+    arguments = parse_arguments(parser, base_port=23200)
+    with open_consortium(arguments, arguments.binary) as consortium:
         run_upgrades(consortium, arguments.next_binary.resolve(), arguments.records_per_second)
-    finally:
-        for generator in consortium.generators:
-            generator.kill()
-        stop_processes(consortium.list_processes(), is_crash=True)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """A consortium of real processes on the loopback interface, with planted scanners."""
 
 import functools
+import argparse
 import ipaddress
 import json
 import re
@@ -11,7 +12,8 @@ import subprocess
 import threading
 import time
 import urllib.request
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -330,3 +332,25 @@ def find_violation(result: dict[str, Any], excused: dict[int, set[str]]) -> str 
     if listed_counts == [3] or (listed_counts == [] and missing & set(MEMBERS[:3])):
         return None
     return f"lists the scanners of {listed_counts} members"
+
+
+def parse_arguments(parser: argparse.ArgumentParser, base_port: int) -> argparse.Namespace:
+    """Adds the options that every check has."""
+    parser.add_argument("--binary", type=Path, default=Path("target/release/sodalis"))
+    parser.add_argument("--directory", type=Path, required=True, help="new; keeps data and logs")
+    parser.add_argument("--base-port", type=int, default=base_port)
+    parser.add_argument("--records-per-second", type=int, default=100_000, help="of each member")
+    return parser.parse_args()
+
+
+@contextmanager
+def open_consortium(arguments: argparse.Namespace, binary: Path) -> Iterator[Consortium]:
+    """Yields a consortium without parties, and finally kills all its processes."""
+    arguments.directory.mkdir(parents=True)
+    consortium = Consortium(arguments.directory.resolve(), binary.resolve(), arguments.base_port)
+    try:
+        yield consortium
+    finally:
+        for generator in consortium.generators:
+            generator.kill()
+        stop_processes(consortium.list_processes(), is_crash=True)
