@@ -1,7 +1,7 @@
 """A consortium of real processes on the loopback interface, with planted scanners."""
 
-import functools
 import argparse
+import functools
 import ipaddress
 import json
 import re
