@@ -227,3 +227,16 @@ Single changes were timed once, with both receivers on one core at the same time
 
 Rejected on paper: measuring the blocklist's share on a sample, which changes what the dashboard shows; a packet ring, which moves the
 copy out of the measured process; and decoding row by row, which saves only a quarter of the instructions.
+
+## Cliffs of the detector of 0.4.0
+
+`detection_speed` has workloads of single packets from random sources to 32,768 addresses. These are the merge's nanoseconds for each record, in one pair of runs side by side on a loaded machine.
+
+| Workload | Before | After | Cause and change |
+| --- | ---: | ---: | --- |
+| `login-ack` | 257 | 86 | Each record made an entry in the cache of connections, which was evicted at once. From an epoch's fourth eviction on, single packets go to a table that fits the processor's cache. |
+| `login-data` | 210 | 154 | A refused host was looked up again without the filter, and the filter was not prefetched. |
+| `login-syn` | 522 | 314 | The first cause, and a cache miss for the total of each address. Those totals are now read ahead. Reading only their buckets ahead left it at 481. |
+
+**`login-syn` is still a cliff,** at five times a spoofed flood of one address (52 to 77 ns). Its largest part is the totals of the addresses, which any carpet bombing with SYNs has. `bare-ack`, `lookups` and
+`spoofed-udp` took 11 to 64 ns. `reflection`, with 100,000 reflectors, took 79 to 139 ns, and its first close 634 ms of CPU time.

@@ -50,6 +50,10 @@ reserved, and is handed out evenly over the window's epochs. The report is marke
 With the hourly window, a test releases 300 of 300 scanners of 150 packets a second within three hours, and none of 100 clients that retry 1 to 4 dead addresses at all 40 members.
 The recorded campus traffic of [the flood detector's journal](flood-detector.md), which lasts 130 minutes, gives no innocent source a vote with that window either.
 
+With a window of a day, a million hosts that send 10 probes each have a saved window of 130 MB. The test's process peaked at 304 MiB, with a restart, and over 99% of the hosts got their vote.
+
+The guide's softflowd command was also run on a live interface. It exported 18,184 of 20,000 packets, and held the last 1,816 until the test ended, probably in its capture buffer. A feed with little traffic is therefore delayed.
+
 ## The absence leak
 
 `vote_lifetime SEED SEQUENTIAL CHURN ABSENCES slow_scan_window_seconds=3600` uses the [reader of the vote lifetime](vote-lifetime.md#method). The figures are the percentage of the absent member's sources that it names with 90%

@@ -158,16 +158,16 @@ The holdout is no longer blind, because these rules were written with it in view
 
 | Failure | Cause | Rule |
 | --- | --- | --- |
-| 11 pulses of long flows were not released | A member that exports often renews its vote during the pulse. One that gets a single export held it for one window, and the third member's export came just then. | A new vote for records of several epochs lasts half a window longer. |
+| 11 pulses of long flows were not released | A member that exports often renews its vote during the pulse. One that gets a single export held it for one window, and the third member's export came just then. | A new vote for records of several epochs lasts a sixth of a window longer. |
 | With outbound records, a UDP surge hid a flood of requests | Outbound records made the surge's senders innocent, and all innocent excess counted as a crowd of clients. | New senders to other ports are no crowd around requests to one port. |
 | The heaviest validators joined a flood of another port | Suspects were grouped only by address. | If some ports are flooded by themselves, the other suspects need half a load of their own. |
 
-- Adding only the duration of the records to a new vote left one case at 80%: sampling had cut the flows, so their first records were short.
-- Extending every renewed vote too would have been simpler, but every long flood would then be listed 30 s longer.
+- One case stays at 80%, because sampling cuts its flows. Half a window more fixed that too, but a single record was then listed for 90 s, and a check that a vote ends after about a minute failed.
+- Extending every renewed vote too would have been simpler, but every long flood would then be listed longer.
 - The first crowd rule was off whenever one suspect had no request port, and a single validator without a sampled request caused that.
 - Measuring the crowd on its own port would be more direct. That traffic includes the ordinary rate, which a prober could then measure.
 
-138 of 2,655 cases failed before the last two corrections, and 136 after them. All have the records of an attack, or too few samples at 1 in 4,096.
+137 of 2,655 cases still fail. All others than that one have the records of an attack, or too few samples at 1 in 4,096.
 SNMP walks have answers of varying length, and reflected ones mostly have one. We have no recording of either, so we added no rule for that.
 
 A new stream beside an innocent one of the same length now needs 12,000 packets a second, instead of 800. That spares tunnels that a second exporter adds

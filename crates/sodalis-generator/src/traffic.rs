@@ -18,7 +18,7 @@ pub(crate) const SCAN_MIN_TARGETS: u32 = 5;
 pub(crate) const FLOOD_MIN_SOURCE_PACKETS_PER_SECOND: u32 = 100;
 /// The default time for which a flood's samples add up, and its votes are held.
 const FLOOD_WINDOW_SECONDS: u32 = 60;
-/// A new vote for records of this duration is held half as long again.
+/// A new vote for records of this duration is held a sixth longer.
 const MIN_LONG_RECORD_SECONDS: u64 = 15;
 /// The default flood threshold of a direct source, in sampled packets.
 pub(crate) const FLOOD_MIN_PACKETS: u32 = 10;
@@ -263,7 +263,7 @@ impl Traffic {
         let epoch_count = FLOOD_WINDOW_SECONDS.div_ceil(epoch_seconds) as usize;
         let has_long_records = member.active_timeout_epochs > 1
             && member.active_timeout_epochs * u64::from(epoch_seconds) >= MIN_LONG_RECORD_SECONDS;
-        let added_count = if has_long_records { epoch_count / 2 } else { 0 };
+        let added_count = if has_long_records { epoch_count / 6 } else { 0 };
         (first_epoch..=epoch).rev().skip(epoch_count).take(added_count)
     }
 

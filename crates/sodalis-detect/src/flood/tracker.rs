@@ -21,7 +21,7 @@ use super::row::FloodRow;
 use super::senders::Senders;
 use super::traffic_key::Destination;
 use super::usual_rates::{LearningContext, UsualRates};
-use super::votes::{HeldVotes, NewVotes};
+use super::votes::{EXTENSION_DIVISOR, HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::count::counter::FamilyObservation;
 use crate::report::output::Output;
@@ -329,7 +329,9 @@ impl<F: AddressFamily> FloodTracker<F> {
             if held_count > max_held_count
                 && partition.held_votes.enforce_limit(max_held_count / PARTITION_COUNT)
             {
-                self.incomplete_epoch_count = (rules.flood_window_epochs * 3 / 2).saturating_sub(1);
+                let window_epochs = rules.flood_window_epochs;
+                self.incomplete_epoch_count =
+                    (window_epochs + window_epochs / EXTENSION_DIVISOR).saturating_sub(1);
             }
         }
         let row_count = self.partitions.iter().map(|it| it.table.count_rows()).sum();

@@ -14,6 +14,9 @@ use crate::settings::Rules;
 
 /// Records that cover this time may be a whole pulse.
 const MIN_LONG_SECONDS: f32 = 15.0;
+/// A new vote for such records outlasts the flood window by this part of it. It then meets a vote that is
+/// cast a whole window later.
+pub const EXTENSION_DIVISOR: u32 = 6;
 
 /// The votes that one partition has found in one epoch.
 #[derive(Default)]
@@ -126,7 +129,7 @@ struct HeldVote {
 /// their votes coincide only if each repeats them.
 ///
 /// A member that exports often renews its vote throughout a pulse. One that gets the whole pulse in one
-/// export votes once, so a new vote for long records lasts half a flood window longer.
+/// export votes once, so a new vote for long records lasts a little longer.
 #[derive(Default)]
 pub struct HeldVotes(Vec<HeldVote>);
 
@@ -137,13 +140,15 @@ impl HeldVotes {
     pub fn update_votes(&mut self, new_votes: &mut NewVotes, epoch: Epoch, rules: &Rules) {
         let (epoch, window_epochs) = (epoch.0 as u32, rules.flood_window_epochs);
         let get_age = |held: &HeldVote| epoch.wrapping_sub(held.epoch);
-        self.0
-            .retain(|it| get_age(it) < window_epochs + it.added_epoch_count.min(window_epochs / 2));
+        self.0.retain(|it| {
+            get_age(it)
+                < window_epochs + it.added_epoch_count.min(window_epochs / EXTENSION_DIVISOR)
+        });
         let had_votes = !self.0.is_empty();
         self.0.extend(new_votes.votes.drain(..).map(|(vote, epoch_count)| {
             let is_long = epoch_count > 1.0
                 && (epoch_count * rules.epoch_seconds as f32).round() >= MIN_LONG_SECONDS;
-            let added_epoch_count = if is_long { window_epochs / 2 } else { 0 };
+            let added_epoch_count = if is_long { window_epochs / EXTENSION_DIVISOR } else { 0 };
             HeldVote { vote, epoch, added_epoch_count }
         }));
         self.0.sort_by_key(|held| held.vote.prefix);
