@@ -29,6 +29,7 @@ That reading missed one case, which the first parallel run showed. Two privacy t
 epochs. If a node loads the manifest's inputs slowly, the evaluation has one more step, which follows timing and not traffic. With 14 clusters on
 4 busy CPUs, 2 and then 5 of 7 runs failed. The tests now repeat such an epoch, so a step that always followed the traffic would still fail them by a timeout.
 The first guess, that a group was taken for silent at the start, was wrong: forcing that failed nothing.
+Two other privacy tests read shares from the disks right after their certificates, which do not wait for the disks. They now wait for the files.
 
 ## Times
 

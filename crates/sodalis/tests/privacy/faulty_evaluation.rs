@@ -183,6 +183,17 @@ fn shares_altered_on_disk_are_replaced_from_the_other_groups() {
     let mut stepped = SteppedCluster::start_processes();
     let submissions = stepped.submit_honest_reports();
     let names = list_node_names(GroupId::C);
+    // A certificate does not wait for the disks.
+    wait_until("group c has two copies of each submission on its disks", || {
+        let directories =
+            names.iter().map(|it| stepped.cluster.get_process(it).data_dir.join("shares"));
+        let paths = directories.flat_map(|directory| list_files(&directory));
+        let files = Vec::from_iter(paths.filter_map(|path| fs::read(path).ok()));
+        let has_two_copies = |blob: &[u8]| {
+            files.iter().filter(|file| file.windows(blob.len()).any(|it| it == blob)).count() >= 2
+        };
+        submissions.iter().all(|it| has_two_copies(&it.components[IPV4_SHARD][2])).then_some(())
+    });
     names.iter().for_each(|name| stepped.cluster.kill_process(name));
     let mut altered_count = 0;
     for name in &names {

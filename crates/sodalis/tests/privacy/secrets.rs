@@ -41,7 +41,12 @@ fn a_group_stores_two_components_and_deletes_them_when_the_epoch_is_final() {
     for is_failing in [false, true] {
         let mut submissions = stepped.submit_honest_reports();
         for (group, expected) in GroupSet::THREE.into_iter().zip([[0, 1], [1, 2], [0, 2]]) {
-            assert_eq!(list_stored_components(&stepped.cluster, group, &submissions), expected);
+            // A certificate does not wait for the disks.
+            let stored = wait_until("the group has stored two components", || {
+                let stored = list_stored_components(&stepped.cluster, group, &submissions);
+                (stored.len() >= 2).then_some(stored)
+            });
+            assert_eq!(stored, expected);
         }
         let excluded = stepped.get_extra_member().create_submission(stepped.epoch, &[]);
         stepped.upload_to_groups(&excluded, &[GroupId::A]);
