@@ -63,3 +63,6 @@ message is stored with its tree of names.
   from its leader, and the first leader ran the old release. The check noticed, because it requires a log line for each addition with each kind of peer.
 - In that run all 79 epochs were published, but one lacked a member in the epoch after its restart: its sketch missed every slot, while a compiler shared the
   three CPUs. Every gateway missed single slots in that run.
+
+A second run, with the corrected patch and without the compiler, passed. It upgraded, rolled back and again upgraded all 19 processes, and raised the feature level. All 77 checked
+epochs were published, and only a member that was restarting was absent or partial.
