@@ -240,3 +240,10 @@ copy out of the measured process; and decoding row by row, which saves only a qu
 
 **`login-syn` is still a cliff,** at five times a spoofed flood of one address (52 to 77 ns). Its largest part is the totals of the addresses, which any carpet bombing with SYNs has. `bare-ack`, `lookups` and
 `spoofed-udp` took 11 to 64 ns. `reflection`, with 100,000 reflectors, took 79 to 139 ns, and its first close 634 ms of CPU time.
+
+One run of `collector_benchmark` with single IPFIX datagrams at 3M records a second, on the loaded machine, gave these millions of records per CPU-second. **The targets of 14 and 7 are missed.**
+
+| Traffic | With detection | The listener alone | nfcapd |
+| --- | ---: | ---: | ---: |
+| Typical | 9.7 | 12.2 | 4.3 |
+| Spoofed flood | 4.9 | 10.2 | 4.6 |
