@@ -151,7 +151,7 @@ The reports in [`bugs/`](bugs) still name the scripts. `git show 7cd75187:reprod
 | `operator/pending-version-stops-gateway-start` | As strict | `new_version_with_a_shorter_deadline_causes_only_a_warning` |  |
 | `operator/procedures-with-faulty-processes` | Weaker | `configuration_change_under_faults_fails_no_epoch_and_leaves_out_no_member`, `guide_deploys_and_changes_a_consortium_without_losing_an_epoch` | The real commands run beside faults only in the checker's rounds `new-version` and `group-and-version`. |
 | `operator/readmission-of-removed-member` | New test | `removed_member_contributes_from_its_old_disk_after_its_readmission` | The simulation has no certificates. |
-| `operator/resident-memory-grows` | New test | `resident_memory_grows_by_at_most_a_tenth_while_single_processes_are_paused` | It is an expected failure. In one run of a release build, a node had 151 MiB when idle, and 200, 205 and 203 MiB after three periods of pauses. |
+| `operator/resident-memory-grows` | New test | `resident_memory_grows_by_at_most_a_tenth_while_single_processes_are_paused` | It is an expected failure. In one run of a release build, a node had 151 MiB when idle, and 200, 205 and 203 MiB after three periods of pauses. In a later run of a development build, it had 160, 197 and 222 MiB: before, and after two periods. |
 | `operator/restart-uses-pending-certificate` | As strict | `key_directory_is_accepted_before_and_after_the_change_of_its_authority` |  |
 | `operator/restarts-without-one-gateway`† | As strict | `operators_continue_without_a_gateway_that_they_name`, `each_group_in_turn_rejoins_from_a_backup_or_from_nothing_without_an_operator` | A restore of two groups now needs three operators. |
 | `operator/restore-before-rotation-with-failed-epochs`†, `operator/restore-before-version-forks-ledger`†, `operator/restore-drops-pending-version`†, `operator/version-starts-during-restore`† | As strict | `restored_groups_take_a_version_with_the_results_of_the_gateways` |  |
