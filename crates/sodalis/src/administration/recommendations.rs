@@ -16,6 +16,12 @@ fn recommend_min_reporters(member_count: usize) -> usize {
 /// Returns a sentence for each setting of `configuration` that does not suit its number of members.
 pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
     let (member_count, mut recommendations) = (configuration.members.len(), Vec::new());
+    if member_count < configuration.min_contributors {
+        recommendations.push(format!(
+            "add members; with {member_count}, every epoch is withheld, because min_contributors is {}",
+            configuration.min_contributors
+        ));
+    }
     let min_reporters = recommend_min_reporters(member_count);
     if configuration.min_reporters < min_reporters {
         let mut settings = format!("min_reporters = {min_reporters}");
@@ -48,7 +54,9 @@ mod tests {
 
     #[test]
     fn only_settings_below_the_recommendation_are_named() {
-        let cases: [(_, _, _, &[&str]); 6] = [
+        let cases: [(_, _, _, &[&str]); 8] = [
+            (4, 3, LayoutPreset::Default, &["every epoch is withheld"]),
+            (5, 3, LayoutPreset::Default, &[]),
             (200, 3, LayoutPreset::Default, &[]),
             (201, 3, LayoutPreset::Default, &["min_reporters = 4"]),
             (400, 3, LayoutPreset::Default, &["min_reporters = 4", "--layout large"]),
