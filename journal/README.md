@@ -56,6 +56,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Share storage and shard evaluation](share-storage.md)
 - [The second copy of a share](second-copy.md)
 - [When a gateway stores its shares](outbox-writes.md)
+- [Batched uploads](batched-uploads.md)
 - [From the last shard to a gateway](result-delivery.md)
 - [Transport](transport.md)
 - [The call layer](call-layer.md)
@@ -109,8 +110,8 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Speed of `verify` and the HTTP API](interface-speed.md)
 - [Own floods and their receivers](own-floods-and-receivers.md)
 - [The AS, country and tags of an entry](enrichment.md)
-- [Totals for 13 months](trends.md)
 - [Reloads, and restarts that keep the routes](reload.md)
+- [Totals for 13 months](trends.md)
 
 ### Installation and upgrades
 

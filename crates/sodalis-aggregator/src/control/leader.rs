@@ -106,13 +106,16 @@ async fn propose_records(
     let mut stalls = StallDetector::default();
     let mut delay_detectors = Default::default();
     let mut next_renewal_time = Duration::ZERO;
-    let (mut certificate_count, mut certificate_time) =
-        (count_certificates(&states.borrow()), None);
+    // The previous leader may just have demoted itself.
+    let (mut event_counts, mut event_time) = ([count_certificates(&states.borrow()), 0], None);
     loop {
         let state = states.borrow_and_update().clone();
-        let previous_count = std::mem::replace(&mut certificate_count, count_certificates(&state));
-        if certificate_count > previous_count {
-            certificate_time = Some(Instant::now());
+        let nodes = state.get_roster(context.group).nodes.iter();
+        let slow_count = nodes.filter(|node| node.slow_resource.is_some()).count();
+        let previous =
+            std::mem::replace(&mut event_counts, [count_certificates(&state), slow_count]);
+        if event_counts[0] > previous[0] || event_counts[1] > previous[1] {
+            event_time = Some(Instant::now());
         }
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
@@ -128,7 +131,7 @@ async fn propose_records(
             store: &StatementStore::default(),
             unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
             leadership_millis: elected_at.elapsed().as_millis() as u64,
-            millis_since_certificate: certificate_time
+            millis_since_upload_event: event_time
                 .map_or(u64::MAX, |time| time.elapsed().as_millis() as u64),
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,

@@ -25,8 +25,9 @@ pub struct Planner<'a> {
     pub unix_millis: u64,
     /// How long this node has been the leader, by its monotonic clock.
     pub leadership_millis: u64,
-    /// How long ago this leader last saw a new certificate in `state`, or `u64::MAX` if it has not.
-    pub millis_since_certificate: u64,
+    /// How long ago this leader last saw a new certificate in `state`, or a newly demoted node whose
+    /// shards the gateways must send again. It is `u64::MAX` if the leader has seen neither.
+    pub millis_since_upload_event: u64,
     /// The result of the last [`Self::update_queue`] of this leader.
     pub queue: &'a EvaluationQueue,
     /// The [`Plan::view_timers`] of this leader's last plan.

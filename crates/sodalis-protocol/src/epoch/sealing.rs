@@ -17,7 +17,7 @@ use crate::{Consortium, Digest, Epoch, Gap, GroupId, Name, Party, Signed, Statem
 const STRAGGLER_MISS_COUNT: usize = 2;
 /// A new leader waits for `seal_deadline_ms` divided by this, while nodes repeat their `Accept`s.
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
-/// Uploads are still arriving while the last certificate is younger than `seal_deadline_ms` divided by this.
+/// Uploads are still arriving while their last event is younger than `seal_deadline_ms` divided by this.
 const ARRIVAL_GAP_DIVISOR: u64 = 4;
 /// How long past `seal_deadline_ms` one of four groups waits for the certificate of an upload that it
 /// has accepted. If a faulty group withholds its acceptance, the gateway must first upload to the spare.
@@ -190,8 +190,8 @@ impl Planner<'_> {
         {
             return false;
         }
-        // The nodes' links may need longer than the deadline, which is no fault of the last members.
-        if self.millis_since_certificate < timing.seal_deadline_ms / ARRIVAL_GAP_DIVISOR
+        // Overloaded links and slow nodes are no fault of the last members.
+        if self.millis_since_upload_event < timing.seal_deadline_ms / ARRIVAL_GAP_DIVISOR
             && missing.clone().any(|name| !self.state.is_straggler(epoch, name))
         {
             return false;
