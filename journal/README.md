@@ -56,7 +56,6 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Share storage and shard evaluation](share-storage.md)
 - [The second copy of a share](second-copy.md)
 - [When a gateway stores its shares](outbox-writes.md)
-- [Batched uploads](batched-uploads.md)
 - [From the last shard to a gateway](result-delivery.md)
 - [Transport](transport.md)
 - [The call layer](call-layer.md)
@@ -66,6 +65,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [jemalloc instead of mimalloc](allocator.md)
 - [Parity instead of the standby's copy](parity.md)
 - [Long round trips](long-round-trips.md)
+- [Batched uploads](batched-uploads.md)
 
 ### Flows and collectors
 
