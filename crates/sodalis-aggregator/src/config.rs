@@ -36,7 +36,7 @@ pub struct NodeConfig {
     #[serde(default = "NodeConfig::get_default_election_timeout_ms")]
     pub election_timeout_ms: u32,
     /// The name and address of each of the group's first voters, equal on all its nodes. Any
-    /// other node adds storage and compute without voting.
+    /// other node adds storage and compute without taking part in elections.
     pub voters: BTreeMap<Name, String>,
 }
 

@@ -125,7 +125,8 @@ impl NodeContext {
         self.replica.propose_records(vec![record]).await.map_err(CallError::from_unavailability)
     }
 
-    /// Returns consortium time in Unix milliseconds, once it is known. Seals and votes need it.
+    /// Returns consortium time in Unix milliseconds, once it is known. Seals and endorsements need
+    /// it.
     pub fn find_consortium_millis(&self) -> Option<u64> {
         let consortium = self.get_consortium();
         match consortium.get_latest().timing.clock {

@@ -35,6 +35,6 @@ pub mod peer_api {
     pub use crate::control::{GetWallTime, PublishEntries};
     pub use crate::evaluation::{DeliverMessages, Hello, Nonce, SessionId, ShardId};
     pub use crate::ingest::{CheckShards, ForwardShards};
-    pub use crate::result::{GetVotedBody, ReportFindings};
+    pub use crate::result::{GetEndorsedBody, ReportFindings};
     pub use crate::store::{FetchShares, ShardRecord, StoreCopy};
 }

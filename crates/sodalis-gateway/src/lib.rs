@@ -249,7 +249,7 @@ impl Gateway {
         self.get_consortium().get_epoch_at(self.clock.get_origin_millis())
     }
 
-    /// Returns the time at which a group without the result of `epoch` votes to abort it.
+    /// Returns the time at which a group without the result of `epoch` endorses aborting it.
     fn get_expiry_millis(&self, epoch: Epoch) -> u64 {
         let timing = self.get_consortium().get_configuration(epoch).timing;
         timing.get_close_millis(epoch).saturating_add(timing.vote_deadline_ms)

@@ -261,7 +261,7 @@ assert_increasing!(CATCH_UP_TIMEOUT, SHARE_RELOAD_TIMEOUT, SHARE_LOSS_TIMEOUT);
 assert_increasing!(CATCH_UP_TIMEOUT.saturating_add(MAX_OVERDUE_POLL_DURATION), SHARE_LOSS_TIMEOUT);
 /// A shard whose durable copies have failed is copied again after this long at the earliest.
 pub const COPY_RETRY_INTERVAL: Duration = from_millis(4_000);
-/// An evaluator sends its findings again if the group has not voted after this long.
+/// An evaluator sends its findings again if the group has endorsed no outcome after this long.
 pub const REPORT_TIMEOUT: Duration = from_millis(5_000);
 /// Sessions start this long before their epoch's close, or half an epoch if that is shorter.
 pub const SESSION_LEAD_TIME: Duration = from_millis(2_400);

@@ -14,8 +14,8 @@ use crate::config::{
 };
 use crate::epoch::{GroupState, Record, Roster, RosterNode};
 use crate::ledger::{
-    AbortReason, ChainHead, Contribution, Decision, Entry, EntryApproval, Manifest, Outcome,
-    UnsignedEntry, Vote,
+    AbortReason, ChainHead, Contribution, Decision, Endorsement, Entry, EntryApproval, Manifest,
+    Outcome, UnsignedEntry,
 };
 use crate::{
     Configuration, Consortium, Digest, Epoch, GroupSet, Keyring, Name, Party, PerGroup, Signed,
@@ -172,7 +172,7 @@ impl TestConsortium {
     pub fn sign_entry(&self, unsigned: UnsignedEntry) -> Entry {
         let UnsignedEntry { epoch, hash, .. } = unsigned;
         let mut signatures = BTreeMap::new();
-        let mut votes = Vec::new();
+        let mut endorsements = Vec::new();
         let configuration = self.consortium.get_configuration(epoch);
         let signature_count = unsigned.get_signature_count(configuration.get_quorums());
         for group in configuration.get_groups().into_iter().take(signature_count) {
@@ -181,12 +181,13 @@ impl TestConsortium {
             let signed =
                 keyring.sign_statement(approval, &self.consortium).expect("the key is configured");
             signatures.insert(group, signed.signature);
-            if unsigned.outcome == Outcome::Failed && votes.is_empty() {
-                let vote = Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
-                votes.extend(keyring.sign_statement(vote, &self.consortium));
+            if unsigned.outcome == Outcome::Failed && endorsements.is_empty() {
+                let endorsement =
+                    Endorsement { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
+                endorsements.extend(keyring.sign_statement(endorsement, &self.consortium));
             }
         }
-        unsigned.into_entry(signatures, votes)
+        unsigned.into_entry(signatures, endorsements)
     }
 }
 

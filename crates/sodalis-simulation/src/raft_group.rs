@@ -124,7 +124,7 @@ impl RaftGroup {
         }
     }
 
-    /// Moves the votes between random machines, and keeps their number.
+    /// Moves the voter roles between random machines, and keeps their number.
     async fn change_voters_continuously(&self, voter_count: usize) {
         loop {
             sleep(self.world.draw_millis(0..=5_000)).await;

@@ -39,7 +39,7 @@ fn faulty_one_of_four_groups_fails_no_epoch_and_excludes_no_member() {
         &[
             &[WithholdAcceptance, WithholdStatements],
             &[DelayAcceptances, DelayStatements(statement_delay), DelayGates(gate_delay)],
-            &[WithholdAcceptance, ContradictSeals, ContradictVotes],
+            &[WithholdAcceptance, ContradictSeals, ContradictEndorsements],
             &[ClaimLastView, FlipGates, CorruptBodies],
             &[Claim::Reports, Claim::Receipts].map(Falsify),
             &[Claim::Rosters, Claim::Acceptances, Claim::MissingShards].map(Falsify),
@@ -52,7 +52,7 @@ fn faulty_one_of_three_groups_causes_no_second_result_and_excludes_no_member() {
     use Misbehavior::*;
     check_misbehaviors(
         GroupSet::THREE,
-        &[&[WithholdAcceptance, ContradictSeals], &[ContradictVotes]],
+        &[&[WithholdAcceptance, ContradictSeals], &[ContradictEndorsements]],
     );
 }
 
@@ -115,7 +115,7 @@ fn fenced_groups_publish_the_manifest_that_was_decided_before_their_restart() {
     });
 }
 
-/// Two groups vote for the result, and the epoch stays open until the third returns after 45 s.
+/// Two groups endorse the result, and the epoch stays open until the third returns after 45 s.
 #[test]
 fn shares_that_have_expired_do_not_count_as_lost() {
     let report = run_simulation(0, async |world| {
@@ -130,13 +130,13 @@ fn shares_that_have_expired_do_not_count_as_lost() {
                 is_report && envelope.sender.identity.party == Party::Group(GroupId::B),
             ))
         });
-        let has_voted = || {
+        let has_endorsed = || {
             let state = cluster.find_node(&cluster.nodes.a[0]).map(|node| node.get_state());
             state.is_some_and(|it| {
-                it.get_open_epochs().get(&epoch).is_some_and(|it| it.vote.is_some())
+                it.get_open_epochs().get(&epoch).is_some_and(|it| it.endorsement.is_some())
             })
         };
-        world.wait_until(Duration::from_secs(15), has_voted).await.unwrap();
+        world.wait_until(Duration::from_secs(15), has_endorsed).await.unwrap();
         let duration = Duration::from_secs(45);
         join_all(voters.iter().map(|voter| Fault::PowerLoss.inject_into(voter, duration))).await;
         let next_epoch = cluster.get_current_epoch() + 1;

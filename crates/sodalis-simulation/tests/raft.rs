@@ -178,7 +178,7 @@ fn one_of_five_voters_restarts_while_another_is_down() {
 }
 
 #[test]
-fn one_of_three_voters_restarts_after_a_dead_one_has_lost_its_vote() {
+fn one_of_three_voters_restarts_after_a_dead_one_has_left_the_voters() {
     check_group(3, 0, async |group, leader| {
         group.machines[(leader + 1) % 3].cut_power();
         let voters = group.collect_names([leader, (leader + 2) % 3]);

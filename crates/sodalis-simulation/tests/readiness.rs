@@ -267,7 +267,7 @@ fn group_whose_clocks_are_behind_fails_epochs_on_time_while_another_is_down() {
             node.conditions.send_modify(|it| it.clock_offset_millis = -3_600_000);
         }
         let epoch = run_epochs(&cluster, 2).await.end;
-        // Group a is silent at two vote deadlines, so the ledger becomes overdue.
+        // Group a is silent at two endorsement deadlines, so the ledger becomes overdue.
         cluster.nodes.b.iter().for_each(|node| node.kill_process());
         sleep(Duration::from_secs(25)).await;
         let pause = |node| Fault::Pause.inject_into(node, Duration::from_secs(18));

@@ -79,7 +79,8 @@ fn check_restore(groups: &[GroupId], missing_count: u64, disk_delay: Duration) {
         machines.push(&cluster.gateways[4]);
         machines.iter().for_each(|machine| restore_ledger(machine, &backup));
         let expected = cluster.list_results(&cluster.gateways[0]);
-        // No epoch fails while two groups are down, and the old ones pass their vote deadline.
+        // No epoch fails while two groups are down, and the old ones pass their endorsement
+        // deadline.
         sleep(Duration::from_secs(30)).await;
         for machine in machines {
             machine.conditions.send_modify(|conditions| conditions.disk_delay = disk_delay);
@@ -216,7 +217,8 @@ fn operators_continue_without_a_gateway_that_they_name() {
     });
 }
 
-/// Group c votes to fail published epochs, as a faulty group that claims the newest ledger would.
+/// Group c endorses the failure of published epochs, as a faulty group that claims the newest
+/// ledger would.
 #[test]
 fn two_restored_groups_wait_for_the_gateways_if_the_third_has_old_disks() {
     run_simulation(0, async |world| {

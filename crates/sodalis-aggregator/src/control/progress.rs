@@ -70,8 +70,10 @@ pub fn detect_delays(
             .saturating_sub(context.compute_time_since_close(epoch).unwrap_or_default());
         let detector = detectors.entry(epoch).or_insert_with(|| DelayDetector::new(now));
         detector.record_round_trip(context.liveness.estimate_round_trip_time());
-        let (reports, has_voted) = (context.probes.list_progress_reports(), open.vote.is_some());
-        if let Some(cause) = detector.check_progress(&reports, has_voted, time_until_deadline, now)
+        let (reports, has_endorsed) =
+            (context.probes.list_progress_reports(), open.endorsement.is_some());
+        if let Some(cause) =
+            detector.check_progress(&reports, has_endorsed, time_until_deadline, now)
         {
             tracing::warn!("epoch {epoch} is delayed, because {cause}; asking for all triples");
             context.liveness.report_delay(epoch);

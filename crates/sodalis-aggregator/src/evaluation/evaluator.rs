@@ -49,8 +49,8 @@ impl ShardEvaluator {
         self.inputs.initialized()
     }
 
-    /// Votes to abort once every triple with this group has failed. With four groups, one of those
-    /// triples excludes the faulty group, which therefore cannot cause the vote.
+    /// Endorses an abort once every triple with this group has failed. With four groups, one of
+    /// those triples excludes the faulty group, which therefore cannot cause the endorsement.
     pub(super) fn record_failure(
         &self,
         evaluation: &Evaluation,
@@ -62,17 +62,17 @@ impl ShardEvaluator {
         failed_triples.insert(triple);
         let mut triples = self.shares.groups.list_triples();
         if triples.all(|it| !it.contains(self.context.group) || failed_triples.contains(&it)) {
-            return self.vote_to_abort(evaluation, reason, cause);
+            return self.endorse_abort(evaluation, reason, cause);
         }
         let ShardId { epoch, shard } = self.shard_id;
         tracing::error!(%epoch, shard, %triple, %reason, cause, "the evaluation failed in one triple");
         self.context.liveness.report_delay(epoch);
     }
 
-    fn vote_to_abort(&self, evaluation: &Evaluation, reason: AbortReason, cause: &str) {
+    fn endorse_abort(&self, evaluation: &Evaluation, reason: AbortReason, cause: &str) {
         let ShardId { epoch, shard } = self.shard_id;
         tracing::error!(%epoch, shard, %reason, cause, "the evaluation failed; voting to abort");
-        evaluation.results.vote_to_abort(epoch, reason);
+        evaluation.results.endorse_abort(epoch, reason);
     }
 
     /// Loads the manifest's inputs, and reports the findings of the first triple that finishes.
@@ -91,13 +91,13 @@ impl ShardEvaluator {
         match evaluation.store.load_inputs(&self.shares, &manifest, shard).await {
             Ok(inputs) => _ = self.inputs.set((manifest.compute_hash(), inputs)),
             Err(error) => {
-                // Nodes and gateways delete their shares after the vote deadline.
+                // Nodes and gateways delete their shares after the endorsement deadline.
                 let timing = context.get_consortium().get_configuration(epoch).timing;
                 let is_overdue = (context.compute_time_since_close(epoch))
                     .is_ok_and(|elapsed| elapsed >= Duration::from_millis(timing.vote_deadline_ms));
                 let reason =
                     if is_overdue { AbortReason::Timeout } else { AbortReason::LostShares };
-                return self.vote_to_abort(evaluation, reason, &error.to_string());
+                return self.endorse_abort(evaluation, reason, &error.to_string());
             }
         }
         timer.finish_stage("load");

@@ -203,7 +203,7 @@ impl Evaluation {
             {
                 epochs.push((epoch, configuration_hash));
                 has_late_evaluation |= open
-                    .is_some_and(|it| it.manifest.is_some() && it.vote.is_none())
+                    .is_some_and(|it| it.manifest.is_some() && it.endorsement.is_none())
                     && elapsed_millis > timing.vote_deadline_ms / LATE_EVALUATION_DIVISOR;
             }
         }

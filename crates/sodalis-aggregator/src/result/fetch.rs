@@ -1,4 +1,4 @@
-//! Obtains a result body that other groups have computed, so that this group can vote for it or
+//! Obtains a result body that other groups have computed, so that this group can endorse it or
 //! prepare it without an evaluation of its own.
 
 use std::collections::BTreeMap;
@@ -20,19 +20,19 @@ use crate::context::NodeContext;
 /// Returns a body as the only attachment, although its epoch is not final. Members cannot call it,
 /// because the epoch may still fail.
 #[derive(Serialize, Deserialize)]
-pub struct GetVotedBody(BodyId);
+pub struct GetEndorsedBody(BodyId);
 
-impl Rpc for GetVotedBody {
+impl Rpc for GetEndorsedBody {
     const METHOD: &'static str = "group.get_voted_body.v1";
     const ACCESS: Access = Access::Groups;
     const LANE: Lane = Lane::Bulk;
     type Response = ();
 }
 
-pub async fn serve_voted_body(
+pub async fn serve_endorsed_body(
     context: Arc<NodeContext>,
     _: Caller,
-    GetVotedBody(id): GetVotedBody,
+    GetEndorsedBody(id): GetEndorsedBody,
     _: Vec<Bytes>,
 ) -> Result<((), Vec<Bytes>), CallError> {
     let body = context.ledger.read_body(id).await.ok_or_else(|| {
@@ -84,12 +84,14 @@ async fn download_body(
     id: BodyId,
     holders: GroupSet,
 ) -> Result<Bytes, CallError> {
-    let (client, request) = (&context.client, &GetVotedBody(id));
+    let (client, request) = (&context.client, &GetEndorsedBody(id));
     let peers = Vec::from_iter(holders.into_iter().flat_map(|it| context.list_live_peers(it)));
     let request_body = async |peer: Peer, timeout| {
         let mut response = client.call_with_attachments(&peer, request, vec![], timeout).await?;
         let body = response.1.pop().unwrap_or_default();
         verify_body(client, &peer.party, id, body).await.map_err(CallError::from_unavailability)
     };
-    client.try_candidates(&peers, GetVotedBody::METHOD, 0, RECENT_BODY_TIMEOUT, &request_body).await
+    client
+        .try_candidates(&peers, GetEndorsedBody::METHOD, 0, RECENT_BODY_TIMEOUT, &request_body)
+        .await
 }

@@ -1,8 +1,8 @@
-//! From the shards' findings to the group's vote.
+//! From the shards' findings to the group's endorsement.
 //!
 //! Evaluators report to the leader. It merges their findings into the result body, makes that
-//! durable on several nodes, and commits the vote. Meanwhile the body spreads to all other nodes.
-//! All triples compute the same findings, so the first report of each shard counts.
+//! durable on several nodes, and commits the endorsement. Meanwhile the body spreads to all other
+//! nodes. All triples compute the same findings, so the first report of each shard counts.
 
 mod broadcast;
 mod fetch;
@@ -19,7 +19,7 @@ use sodalis_consensus::ReplicaStatus;
 use sodalis_ledger::{compress_body, decompress_body};
 use sodalis_net::timeouts::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, REPORT_TIMEOUT};
 use sodalis_net::{CallError, Router};
-use sodalis_protocol::epoch::{GroupState, LocalVote, Record};
+use sodalis_protocol::epoch::{GroupState, LocalEndorsement, Record};
 use sodalis_protocol::ledger::{AbortReason, compute_body_hash};
 use sodalis_protocol::rpc::{Access, Rpc};
 use sodalis_protocol::{Digest, Epoch};
@@ -28,7 +28,7 @@ use sodalis_sketch::Findings;
 use crate::context::{NodeContext, create_peer};
 use crate::stages::StageMetrics;
 use broadcast::receive_body;
-pub use fetch::{BodyFetches, GetVotedBody};
+pub use fetch::{BodyFetches, GetEndorsedBody};
 use storage::store_body;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,7 +39,8 @@ pub struct ShardId {
 
 /// Hands the leader a shard's encoded and compressed findings, which are the only attachment.
 ///
-/// The call stays open until the group has voted, so the evaluator notices a leader's restart.
+/// The call stays open until the group has endorsed an outcome, so the evaluator notices a leader's
+/// restart.
 #[derive(Serialize, Deserialize)]
 pub struct ReportFindings(ShardId);
 
@@ -56,9 +57,9 @@ pub struct ResultCollector {
     findings: Mutex<BTreeMap<Epoch, BTreeMap<usize, Bytes>>>,
 }
 
-fn is_vote_pending(state: &GroupState, epoch: Epoch) -> bool {
+fn is_endorsement_pending(state: &GroupState, epoch: Epoch) -> bool {
     let open = state.get_open_epochs().get(&epoch);
-    !state.are_shares_obsolete(epoch) && open.is_none_or(|open| open.vote.is_none())
+    !state.are_shares_obsolete(epoch) && open.is_none_or(|open| open.endorsement.is_none())
 }
 
 impl ResultCollector {
@@ -69,7 +70,7 @@ impl ResultCollector {
     ) -> Arc<Self> {
         let (context, stages) = (context.clone(), stages.clone());
         router.add_route_with_attachments(&context, receive_body);
-        router.add_route_with_attachments(&context, fetch::serve_voted_body);
+        router.add_route_with_attachments(&context, fetch::serve_endorsed_body);
         let collector = Arc::new(Self { context, stages, findings: Mutex::default() });
         router.add_route_with_attachments(&collector, |collector, _, request, attachments| {
             collector.serve_report(request, attachments).map_ok(|()| ((), Vec::new()))
@@ -77,7 +78,7 @@ impl ResultCollector {
         collector
     }
 
-    /// Keeps the current leader supplied with `findings` until the group has voted.
+    /// Keeps the current leader supplied with `findings` until the group has endorsed an outcome.
     pub async fn report_findings(&self, shard_id: ShardId, findings: &Bytes) {
         let (context, request) = (&self.context, ReportFindings(shard_id));
         // A leader that lost power may return in a new term while the old call is unanswered.
@@ -100,22 +101,23 @@ impl ResultCollector {
                 }
             }
         };
-        self.retry_until_voted(shard_id.epoch, &report).await;
+        self.retry_until_endorsed(shard_id.epoch, &report).await;
     }
 
-    /// Votes in the background; an earlier vote stands.
-    pub fn vote_to_abort(self: &Arc<Self>, epoch: Epoch, reason: AbortReason) {
-        let (collector, vote) = (self.clone(), LocalVote::Abort(reason));
-        tokio::spawn(async move { collector.commit_vote(epoch, vote).await });
+    /// Endorses an abort in the background; an earlier endorsement stands.
+    pub fn endorse_abort(self: &Arc<Self>, epoch: Epoch, reason: AbortReason) {
+        let (collector, endorsement) = (self.clone(), LocalEndorsement::Abort(reason));
+        tokio::spawn(async move { collector.commit_endorsement(epoch, endorsement).await });
     }
 
-    async fn commit_vote(&self, epoch: Epoch, vote: LocalVote) {
-        let commit = || self.context.commit_record(Record::Vote { epoch, vote }).map_ok(drop);
-        self.retry_until_voted(epoch, commit).await;
+    async fn commit_endorsement(&self, epoch: Epoch, endorsement: LocalEndorsement) {
+        let commit =
+            || self.context.commit_record(Record::Endorsement { epoch, endorsement }).map_ok(drop);
+        self.retry_until_endorsed(epoch, commit).await;
     }
 
-    /// Repeats `attempt` until it succeeds, or the group has voted on `epoch`.
-    async fn retry_until_voted<F>(&self, epoch: Epoch, attempt: impl Fn() -> F)
+    /// Repeats `attempt` until it succeeds, or the group has endorsed an outcome of `epoch`.
+    async fn retry_until_endorsed<F>(&self, epoch: Epoch, attempt: impl Fn() -> F)
     where
         F: Future<Output = Result<(), CallError>>,
     {
@@ -128,13 +130,15 @@ impl ResultCollector {
         };
         tokio::select! {
             biased;
-            () = self.wait_for_vote(epoch) => {}
+            () = self.wait_for_endorsement(epoch) => {}
             () = retry => {}
         }
     }
 
-    async fn wait_for_vote(&self, epoch: Epoch) {
-        self.context.wait_for_state(|state| (!is_vote_pending(state, epoch)).then_some(())).await;
+    async fn wait_for_endorsement(&self, epoch: Epoch) {
+        self.context
+            .wait_for_state(|state| (!is_endorsement_pending(state, epoch)).then_some(()))
+            .await;
     }
 
     /// Any node may commit the result, so a deposed leader does no harm.
@@ -150,14 +154,14 @@ impl ResultCollector {
         let findings = decompress_body(findings).map_err(CallError::from_invalid_request)?;
         {
             let (mut epochs, state) = (self.findings.lock(), self.context.replica.get_state());
-            epochs.retain(|epoch, _| is_vote_pending(&state, *epoch));
+            epochs.retain(|epoch, _| is_endorsement_pending(&state, *epoch));
             self.context.progress.record_report(epoch, shard, &state);
             let collected = epochs.entry(epoch).or_default();
             if collected.insert(shard, findings).is_none() && collected.len() == shard_count {
                 tokio::spawn(self.clone().commit_result(epoch, collected.clone()));
             }
         }
-        self.wait_for_vote(epoch).await;
+        self.wait_for_endorsement(epoch).await;
         Ok(())
     }
 
@@ -168,13 +172,13 @@ impl ResultCollector {
             Ok(merged) => merged,
             Err(error) => {
                 tracing::error!(%epoch, %error, "cannot merge the findings; voting to abort");
-                return self.vote_to_abort(epoch, AbortReason::VerificationFailed);
+                return self.endorse_abort(epoch, AbortReason::VerificationFailed);
             }
         };
         timer.finish_stage("merge");
-        self.retry_until_voted(epoch, || store_body(context, epoch, &body)).await;
+        self.retry_until_endorsed(epoch, || store_body(context, epoch, &body)).await;
         timer.finish_stage("store_body");
-        self.commit_vote(epoch, LocalVote::Publish { body_hash }).await;
+        self.commit_endorsement(epoch, LocalEndorsement::Publish { body_hash }).await;
         timer.finish_stage("vote");
     }
 }

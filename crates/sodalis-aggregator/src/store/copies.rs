@@ -54,13 +54,14 @@ fn compute_stall_time(context: &NodeContext, shares: &EpochShares) -> Instant {
         return transfer_time + STALLED_SEAL_DELAY + allowance;
     };
     let timing = context.get_consortium().get_configuration(shares.epoch).timing;
-    let vote_deadline = Duration::from_millis(timing.vote_deadline_ms);
+    let endorsement_deadline = Duration::from_millis(timing.vote_deadline_ms);
     let member_delay = STALLED_EVALUATION_DELAY_PER_MEMBER * manifest.contributors.len() as u32;
-    let stall_time = transfer_time + STALLED_EVALUATION_DELAY + member_delay.min(vote_deadline / 3);
+    let stall_time =
+        transfer_time + STALLED_EVALUATION_DELAY + member_delay.min(endorsement_deadline / 3);
     // A large consortium's copies would slow an evaluation that is overloaded, but still advances.
     let step_time = context.progress.find_last_step_time().filter(|_| !allowance.is_zero());
     step_time.map_or(stall_time, |time| {
-        (time + 2 * allowance).min(transfer_time + vote_deadline * 2 / 3).max(stall_time)
+        (time + 2 * allowance).min(transfer_time + endorsement_deadline * 2 / 3).max(stall_time)
     })
 }
 

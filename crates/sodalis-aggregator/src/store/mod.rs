@@ -149,8 +149,8 @@ impl ShareStore {
         Ok((header, shard))
     }
 
-    /// Returns whether the vote deadline has passed, which a node that is cut off learns from no
-    /// entry. The age decides too, so that a clock that jumps ahead deletes nothing.
+    /// Returns whether the endorsement deadline has passed, which a node that is cut off learns
+    /// from no entry. The age decides too, so that a clock that jumps ahead deletes nothing.
     fn is_expired(&self, shares: &EpochShares) -> bool {
         let timing = self.context.get_consortium().get_configuration(shares.epoch).timing;
         // Uploads are accepted from two epochs before the close.

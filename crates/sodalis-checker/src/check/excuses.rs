@@ -34,7 +34,7 @@ pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
         }
         Some("overload" | "late_configuration") => has_outage,
         Some("lost_shares") => has_outage || may_lose_shares(run, epoch),
-        // A majority with old disks may contradict its votes.
+        // A majority with old disks may contradict its endorsements.
         Some("disagreement") => exceeds_fault_limit(run, |fault| {
             fault.kind.loses_data() && is_overlapping(fault, &(start_ms..=result_ms))
         }),

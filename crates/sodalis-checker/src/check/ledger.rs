@@ -12,7 +12,7 @@ pub fn check_entries(run: &Run, report: &mut Report) {
         let (first_digest, first) = variants[0];
         for &(digest, entry) in variants {
             check_form(run, entry, report);
-            // Only a failed entry's signatures, and what follows from its votes, may vary.
+            // Only a failed entry's signatures, and what follows from its endorsements, may vary.
             let is_same_failure = first.status == Status::Failed
                 && (entry.status, &entry.hash, &entry.previous_hash)
                     == (first.status, &first.hash, &first.previous_hash)

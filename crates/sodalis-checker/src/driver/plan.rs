@@ -62,8 +62,8 @@ pub fn plan_faults<'a>(
     faults
 }
 
-/// Returns a time that starts during the last records, the upload, the evaluation or the vote. It
-/// ends around the late slot, within the next epoch, or after further closes.
+/// Returns a time that starts during the last records, the upload, the evaluation or the
+/// endorsement. It ends around the late slot, within the next epoch, or after further closes.
 pub fn choose_interval_near_close(random: &mut StdRng, close_ms: u64, epoch_ms: u64) -> Range<u64> {
     let start_ms = match random.random_range(0..4) {
         0 => close_ms - random.random_range(0..MAX_LEAD_MS),

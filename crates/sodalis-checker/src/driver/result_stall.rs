@@ -1,4 +1,4 @@
-//! Keeps an epoch open after its receipts: a group votes for a result only once it has stored it.
+//! Keeps an epoch open after its receipts: a group endorses a result only once it has stored it.
 
 use std::path::PathBuf;
 use std::process::Command;

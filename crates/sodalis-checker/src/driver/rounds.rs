@@ -275,7 +275,8 @@ impl Driver {
         indices.into_iter().map(plan_fault).collect()
     }
 
-    /// Most faults hit the upload, the seal, the evaluation or the vote, which follow the close.
+    /// Most faults hit the upload, the seal, the evaluation or the endorsement, which follow the
+    /// close.
     pub(super) fn choose_interval(&mut self, round: Round, close_ms: u64) -> Range<u64> {
         let offset_range_ms =
             if self.random.random_ratio(3, 4) { 100..self.max_offset_ms } else { 0..self.epoch_ms };

@@ -22,7 +22,7 @@ const LATE_UPLOAD_SETTINGS: &str =
     "\n[submission]\nupload_offset_ms = 4500\nallow_late_upload = true\n";
 /// How long before the close the processes that must miss the uploads are stopped.
 const STOP_LEAD_MS: u64 = 500;
-/// The default vote deadline of 20 s after the close, less 3 s for the vote.
+/// The default endorsement deadline of 20 s after the close, less 3 s for the endorsement.
 const MAX_EPOCH_DELAY_MS: u64 = 17_000;
 const OUTAGE_DURATION_MS: u64 = 1000;
 /// The time that two voters without the receipts get for an election: 5 times its default duration.
@@ -31,7 +31,7 @@ const ELECTION_INTERVAL_MS: u64 = 4000;
 
 impl Driver {
     /// Has a gateway upload after the manifest of an epoch is decided and before its finalization. A group
-    /// votes only once the result is durable, so a stall of that sync keeps the epoch open.
+    /// endorses the result only once it is durable, so a stall of that sync keeps the epoch open.
     pub(super) fn run_stragglers(&mut self) -> Result<()> {
         let straggler = self.list_indices(None)[0];
         // The restarted gateway needs an epoch to learn the consortium's time.
@@ -120,7 +120,11 @@ impl Driver {
     /// An epoch that fails at its deadline keeps P1 whether or not the receipts were lost.
     fn require_timely_recovery(&self, epoch: u64) -> Result<()> {
         let is_timely = self.recorder.get_time_ms() < self.get_close_ms(epoch) + MAX_EPOCH_DELAY_MS;
-        self.require_condition(epoch, is_timely, "a process was unhealthy near the vote deadline")
+        self.require_condition(
+            epoch,
+            is_timely,
+            "a process was unhealthy near the endorsement deadline",
+        )
     }
 
     /// Returns the index of each group's leader, once every group has exactly one.

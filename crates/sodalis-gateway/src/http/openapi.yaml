@@ -767,7 +767,7 @@ components:
             submission_ids: { $ref: "#/components/schemas/Strings" }
             previous_hash: { type: string }
             signatures: { type: object, additionalProperties: { type: string } }
-            votes: { type: array, items: { type: object }, description: They justify a failure. }
+            votes: { type: array, items: { type: object }, description: The groups' endorsements that justify a failure. }
     Source:
       type: object
       required: [prefix, min_members, kinds, hosts, services, vectors, min_packets]

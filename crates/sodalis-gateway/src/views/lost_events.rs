@@ -74,7 +74,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_epoch_within_the_vote_deadline_may_be_unrecorded() {
+    fn every_epoch_within_the_endorsement_deadline_may_be_unrecorded() {
         let short_timing = Timing { epoch_seconds: 2, ..Timing::default() };
         assert_eq!([Timing::default(), short_timing].map(count_unrecordable_epochs), [3, 11]);
     }

@@ -19,7 +19,8 @@ use super::reading::{ClockAccuracy, ClockReading, MAX_WALL_ERROR_MILLIS};
 const MAX_CORRECTION_MILLIS: u64 = 1_000;
 /// The number of groups that confirm a large step, whether the consortium has three or four.
 const CONFIRMING_GROUP_COUNT: usize = 3;
-/// How long they confirm a large forward step to a node, whose seals and votes are permanent.
+/// How long they confirm a large forward step to a node, whose seals and endorsements are
+/// permanent.
 const STEP_CONFIRMATION_DURATION: Duration = Duration::from_secs(60);
 /// One of three groups that is at most this far behind confirms the time of a starting node. So it delays
 /// no restart. If all groups restart, two with clocks ahead fail at most this much of the future.

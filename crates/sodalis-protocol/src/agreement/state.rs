@@ -43,7 +43,8 @@ fn list_proposal_values(proposal: &Proposal) -> impl Iterator<Item = Value> {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AgreementState {
-    /// The group's seal or vote, which is its `Prepare` for view 0. It may be set in any view.
+    /// The group's seal or endorsement, which is its `Prepare` for view 0. It may be set in any
+    /// view.
     pub input: Option<Value>,
     pub view: View,
     /// What the group reported when it entered `view`.

@@ -15,7 +15,7 @@ pub trait Phase: Copy + PartialEq + Serialize {
     const CONTEXT: &'static str;
 }
 
-/// Supports a value. In view 0, it stands for the group's seal or vote.
+/// Supports a value. In view 0, it stands for the group's seal or endorsement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Prepare(pub Value);
 

@@ -28,7 +28,7 @@ pub struct Timing {
     pub seal_deadline_ms: u64,
     /// The limit to which a leader change or many missing members extend `seal_deadline_ms`.
     pub max_seal_deadline_ms: u64,
-    /// A group without a result votes to abort at this offset.
+    /// The deadline for a group's endorsement. Without a result by then, it endorses an abort.
     pub vote_deadline_ms: u64,
 }
 

@@ -1,8 +1,8 @@
 //! A fixed number of evaluation slots, and the queue of epochs that wait for one.
 //!
 //! Concurrent evaluations share the cores, so without a limit an overload makes all of them miss
-//! the vote deadline. Each group admits the decided manifests by itself, oldest first, and votes to
-//! abort those that have waited too long. See `journal/overload.md`.
+//! the endorsement deadline. Each group admits the decided manifests by itself, oldest first, and
+//! endorses aborting those that have waited too long. See `journal/overload.md`.
 
 use std::collections::BTreeMap;
 
@@ -53,5 +53,5 @@ impl Planner<'_> {
 }
 
 fn awaits_result(open: &EpochState) -> bool {
-    open.vote.is_none() && !open.is_outcome_decided()
+    open.endorsement.is_none() && !open.is_outcome_decided()
 }

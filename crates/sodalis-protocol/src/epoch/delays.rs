@@ -11,13 +11,13 @@ use super::NodeProgress;
 use crate::Name;
 
 /// A group waits for this many round trips in total for its counterparts, and as long for the outcome
-/// after its vote. A healthy evaluation waits for about 15.
+/// after its endorsement. A healthy evaluation waits for about 15.
 const IDLE_ROUND_TRIP_COUNT: u32 = 25;
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time, a stalled evaluator may lose its shards.
 const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A group that has been too busy to report does so this long before the vote deadline. That is too
-/// late for the epoch, but it makes another group the spare.
+/// A group that has been too busy to report does so this long before the endorsement deadline. That
+/// is too late for the epoch, but it makes another group the spare.
 const FINAL_REPORT_LEAD_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -34,7 +34,7 @@ pub enum DelayCause {
 /// durations since its election.
 pub struct DelayDetector {
     start_time: Duration,
-    vote_time: Option<Duration>,
+    endorsement_time: Option<Duration>,
     idle_timeout: Duration,
     /// Each node's [`NodeProgress::busy_time`] when it was first seen.
     initial_busy_times: BTreeMap<Name, Duration>,
@@ -44,10 +44,10 @@ pub struct DelayDetector {
 
 impl DelayDetector {
     pub fn new(start_time: Duration) -> Self {
-        let (vote_time, initial_busy_times, max_busy_time) = Default::default();
+        let (endorsement_time, initial_busy_times, max_busy_time) = Default::default();
         Self {
             start_time,
-            vote_time,
+            endorsement_time,
             idle_timeout: MAX_IDLE_TIMEOUT,
             initial_busy_times,
             max_busy_time,
@@ -68,7 +68,7 @@ impl DelayDetector {
     pub fn check_progress(
         &mut self,
         reports: &BTreeMap<Name, NodeProgress>,
-        has_voted: bool,
+        has_endorsed: bool,
         time_until_deadline: Duration,
         now: Duration,
     ) -> Option<DelayCause> {
@@ -78,11 +78,11 @@ impl DelayDetector {
             *initial = report.busy_time.min(*initial);
             self.max_busy_time = self.max_busy_time.max(report.busy_time - *initial);
         }
-        self.vote_time = self.vote_time.or(has_voted.then_some(now));
+        self.endorsement_time = self.endorsement_time.or(has_endorsed.then_some(now));
         // The longer the work, the longer the wait for a counterpart that is merely slower.
         let scaled_timeout = self.max_busy_time.clamp(self.idle_timeout, MAX_IDLE_TIMEOUT);
-        let (cause, report_time) = match self.vote_time {
-            Some(vote_time) => (DelayCause::Undecided, vote_time + self.idle_timeout),
+        let (cause, report_time) = match self.endorsement_time {
+            Some(endorsement_time) => (DelayCause::Undecided, endorsement_time + self.idle_timeout),
             None => (DelayCause::Idle, self.start_time + self.max_busy_time + scaled_timeout),
         };
         if now >= report_time {
@@ -98,7 +98,7 @@ mod tests {
 
     /// Returns the cause of the report and its time in tenths of a second, if the deadline is after
     /// 20 s and two nodes are busy for `busy_percents` of the time.
-    fn find_report(busy_percents: [u32; 2], vote_tenths: u32) -> Option<(DelayCause, u32)> {
+    fn find_report(busy_percents: [u32; 2], endorsement_tenths: u32) -> Option<(DelayCause, u32)> {
         let (mut detector, interval) =
             (DelayDetector::new(Duration::ZERO), Duration::from_millis(100));
         detector.record_round_trip(Duration::from_millis(20));
@@ -107,10 +107,11 @@ mod tests {
                 let busy_time = Duration::from_secs(900) + interval * tenths * percent / 100;
                 (name.parse().unwrap(), NodeProgress { busy_time, ..Default::default() })
             });
-            let (has_voted, remaining) = (tenths >= vote_tenths, interval * (200 - tenths));
+            let (has_endorsed, remaining) =
+                (tenths >= endorsement_tenths, interval * (200 - tenths));
             let cause = detector.check_progress(
                 &reports.collect(),
-                has_voted,
+                has_endorsed,
                 remaining,
                 interval * tenths,
             );
@@ -147,7 +148,7 @@ mod tests {
     }
 
     #[test]
-    fn busy_group_reports_only_after_its_vote_or_just_before_the_deadline() {
+    fn busy_group_reports_only_after_its_endorsement_or_just_before_the_deadline() {
         assert_eq!(find_report([0, 95], 120), Some((DelayCause::Undecided, 140)));
         assert_eq!(find_report([0, 95], u32::MAX), Some((DelayCause::Deadline, 190)));
     }

@@ -20,7 +20,7 @@ impl Planner<'_> {
             self.plan_instance(instance, &ManifestRules::new(self, instance, &open), plan);
         }
         let open = plan.get_epoch(epoch);
-        if open.vote.is_some() || self.is_past_vote_deadline(epoch) {
+        if open.endorsement.is_some() || self.is_past_endorsement_deadline(epoch) {
             return;
         }
         let can_seal = !open.is_sealed && !open.is_legacy && !self.is_fenced(epoch);

@@ -6,7 +6,7 @@
 //! The groups run the [`agreement`](crate::agreement) twice, for the manifest and for the outcome:
 //!
 //! ```text
-//! Accept* -> Certify* -> Seal -> Agree* -> Admit -> (evaluation) -> Vote -> Agree* -> Adopt
+//! Accept* -> Certify* -> Seal -> Agree* -> Admit -> (evaluation) -> Endorsement -> Agree* -> Adopt
 //! ```
 //!
 //! A group never contradicts itself because [`GroupState::apply_record`] is write-once. Statement
@@ -40,7 +40,7 @@ pub use admission::EvaluationQueue;
 pub use delays::{DelayCause, DelayDetector};
 pub use instance::ViewTimers;
 pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};
-pub use open_epoch::{Certificates, EpochState, LocalVote};
+pub use open_epoch::{Certificates, EpochState, LocalEndorsement};
 pub use outcome_agreement::MissingBodies;
 pub use participation::Participation;
 pub use placement::Placement;

@@ -10,13 +10,13 @@ use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, AgreementState, Subject, Value};
 use crate::config::Proposal;
 use crate::ledger::{
-    AbortReason, Contribution, Contributors, Manifest, Outcome, UnsignedEntry, Vote,
+    AbortReason, Contribution, Contributors, Endorsement, Manifest, Outcome, UnsignedEntry,
 };
 use crate::{Digest, Name, Signed};
 
-/// A vote as the group itself records it.
+/// An endorsement as the group itself records it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LocalVote {
+pub enum LocalEndorsement {
     /// The body with this hash is durable in the group.
     Publish {
         body_hash: Digest,
@@ -46,11 +46,13 @@ pub struct EpochState {
     pub stored_bodies: BTreeSet<Digest>,
     /// The proposed versions that `outcome_agreement` names, by fingerprint.
     pub versions: BTreeMap<Digest, Arc<Proposal>>,
-    /// The fingerprint of the version that the group's vote carries.
+    /// The fingerprint of the version that the group's endorsement carries.
     pub attached_version: Option<Digest>,
-    pub vote: Option<LocalVote>,
-    /// The votes that justify a failed entry, once `outcome_agreement` needs them.
-    pub failure_votes: Vec<Signed<Vote>>,
+    #[serde(rename = "vote")]
+    pub endorsement: Option<LocalEndorsement>,
+    /// The endorsements that justify a failed entry, once `outcome_agreement` needs them.
+    #[serde(rename = "failure_votes")]
+    pub failure_endorsements: Vec<Signed<Endorsement>>,
     pub outcome_agreement: AgreementState,
     /// The only entry that the group approves.
     pub unsigned_entry: Option<UnsignedEntry>,
@@ -101,7 +103,7 @@ impl EpochState {
         match value {
             Value::Manifest(hash) => self.manifests.contains_key(&hash),
             Value::Result { .. } => value.get_manifest_hash() == self.decided_manifest_hash,
-            Value::Failure => !self.failure_votes.is_empty(),
+            Value::Failure => !self.failure_endorsements.is_empty(),
             Value::WithVersion { fingerprint, .. } => {
                 self.versions.contains_key(&fingerprint)
                     && self.has_content(value.replace_version(None))
@@ -130,17 +132,17 @@ impl EpochState {
         }
     }
 
-    pub(super) fn cast_vote(&mut self, vote: LocalVote) {
+    pub(super) fn record_endorsement(&mut self, endorsement: LocalEndorsement) {
         let create_result = |body_hash| {
             Some(Value::Result { manifest_hash: self.decided_manifest_hash?, body_hash })
         };
-        let value = match vote {
-            LocalVote::Publish { body_hash } => create_result(Some(body_hash)),
-            LocalVote::Withhold => create_result(None),
-            LocalVote::Abort(_) => Some(Value::Failure),
+        let value = match endorsement {
+            LocalEndorsement::Publish { body_hash } => create_result(Some(body_hash)),
+            LocalEndorsement::Withhold => create_result(None),
+            LocalEndorsement::Abort(_) => Some(Value::Failure),
         };
-        if let Some(value) = value.filter(|_| self.vote.is_none()) {
-            (self.is_sealed, self.vote) = (true, Some(vote));
+        if let Some(value) = value.filter(|_| self.endorsement.is_none()) {
+            (self.is_sealed, self.endorsement) = (true, Some(endorsement));
             self.outcome_agreement.input = Some(value.replace_version(self.attached_version));
             self.stored_bodies.extend(value.get_body_hash());
         }

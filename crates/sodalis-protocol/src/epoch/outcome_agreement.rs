@@ -1,14 +1,14 @@
-//! How a group votes, and how the groups get from their votes to one outcome.
+//! How a group endorses an outcome, and how the groups get from their endorsements to one outcome.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::instance::InstanceRules;
-use super::{EpochState, LocalVote, Plan, Planner, Record};
+use super::{EpochState, LocalEndorsement, Plan, Planner, Record};
 use crate::agreement::{
     AgreementRecord, Instance, Prepare, SignedPhase, Subject, ValidValue, Value, ValueRules,
 };
-use crate::ledger::{AbortReason, Decision, Outcome, Vote, find_failure_votes};
+use crate::ledger::{AbortReason, Decision, Endorsement, Outcome, find_failure_endorsements};
 use crate::quorum::Quorums;
 use crate::{Digest, Epoch, GroupSet, Signed};
 
@@ -29,10 +29,10 @@ impl Planner<'_> {
         if plan.get_epoch(epoch).is_outcome_decided() {
             return;
         }
-        if open.vote.is_none()
-            && let Some(vote) = rules.choose_vote()
+        if open.endorsement.is_none()
+            && let Some(endorsement) = rules.choose_endorsement()
         {
-            plan.add_record(Record::Vote { epoch, vote });
+            plan.add_record(Record::Endorsement { epoch, endorsement });
         }
         let statements = self.store.get_instance(instance, self.consortium);
         for value in rules.valid_values.iter().map(|valid| valid.value).chain(proposed_value) {
@@ -52,7 +52,7 @@ impl Planner<'_> {
     /// Returns whether the group takes part in the agreement on the outcome of `epoch`.
     ///
     /// It leaves an epoch from before its log to the other groups. Two of three cannot publish a result
-    /// for which both have voted, so it then helps with that result, but never with a failure.
+    /// that both have endorsed, so it then helps with that result, but never with a failure.
     pub(super) fn may_sign_outcome(&self, epoch: Epoch) -> bool {
         let find_result = |group| {
             let input = self.store.get_statements(epoch, group).outcome.input.as_ref()?;
@@ -72,7 +72,7 @@ impl Planner<'_> {
     pub(super) fn request_final_bodies(&self, plan: &mut Plan) {
         for (&epoch, state) in plan.state.get_final_epochs() {
             if state.lacks_body
-                && !self.is_past_vote_deadline(epoch)
+                && !self.is_past_endorsement_deadline(epoch)
                 && let Some(body_hash) = state.entry.outcome.get_body_hash()
             {
                 let signers = GroupSet::from_iter(state.entry.signatures.keys().copied());
@@ -86,21 +86,23 @@ struct OutcomeRules<'a> {
     planner: &'a Planner<'a>,
     epoch: Epoch,
     open: &'a EpochState,
-    /// All known votes, those with the most frequent decision first, so that one faulty group of four
-    /// does not choose the reason of a failure.
-    votes: Vec<Signed<Vote>>,
+    /// All known endorsements, those with the most frequent decision first, so that one faulty
+    /// group of four does not choose the reason of a failure.
+    endorsements: Vec<Signed<Endorsement>>,
     valid_values: Vec<ValidValue>,
 }
 
-/// Returns the outcomes that the `votes` of distinct groups make valid, with any failure last.
+/// Returns the outcomes that the `endorsements` of distinct groups make valid, with any failure
+/// last.
 ///
-/// A result needs an honest group's vote. A failure needs the votes of all groups but one, of which
-/// no two are for the same result. The versions that votes carry make no difference.
-fn list_valid_outcomes(votes: &[SignedPhase<Prepare>], quorums: Quorums) -> Vec<Value> {
+/// A result needs an honest group's endorsement. A failure needs the endorsements of all groups but
+/// one, of which no two are for the same result. The versions that endorsements carry make no
+/// difference.
+fn list_valid_outcomes(endorsements: &[SignedPhase<Prepare>], quorums: Quorums) -> Vec<Value> {
     let mut counts = BTreeMap::<Value, usize>::new();
-    votes
-        .iter()
-        .for_each(|vote| *counts.entry(vote.phase.0.replace_version(None)).or_default() += 1);
+    endorsements.iter().for_each(|endorsement| {
+        *counts.entry(endorsement.phase.0.replace_version(None)).or_default() += 1
+    });
     let abort_count = counts.remove(&Value::Failure).unwrap_or(0);
     let failure = (abort_count + counts.len() >= quorums.failure).then_some(Value::Failure);
     counts.retain(|_, count| *count >= quorums.one_honest);
@@ -110,12 +112,12 @@ fn list_valid_outcomes(votes: &[SignedPhase<Prepare>], quorums: Quorums) -> Vec<
 impl<'a> OutcomeRules<'a> {
     fn new(planner: &'a Planner<'a>, instance: Instance, open: &'a EpochState) -> Self {
         let epoch = instance.epoch;
-        let mut votes = planner.store.list_votes(epoch);
-        let decisions = Vec::from_iter(votes.iter().map(|vote| vote.decision));
-        votes.sort_by_key(|vote| {
-            Reverse(decisions.iter().filter(|it| **it == vote.decision).count())
+        let mut endorsements = planner.store.list_endorsements(epoch);
+        let decisions = Vec::from_iter(endorsements.iter().map(|endorsement| endorsement.decision));
+        endorsements.sort_by_key(|endorsement| {
+            Reverse(decisions.iter().filter(|it| **it == endorsement.decision).count())
         });
-        let mut rules = Self { planner, epoch, open, votes, valid_values: Vec::new() };
+        let mut rules = Self { planner, epoch, open, endorsements, valid_values: Vec::new() };
         let statements = planner.store.get_instance(instance, planner.consortium);
         let inputs = Vec::from_iter(statements.iter_values().filter_map(|it| it.input.clone()));
         let version =
@@ -138,42 +140,43 @@ impl<'a> OutcomeRules<'a> {
         self.planner.consortium.get_configuration(self.epoch).get_quorums()
     }
 
-    /// Returns the vote that is due before the group's own evaluation has a result.
-    fn choose_vote(&self) -> Option<LocalVote> {
+    /// Returns the endorsement that is due before the group's own evaluation has a result.
+    fn choose_endorsement(&self) -> Option<LocalEndorsement> {
         let Self { planner, epoch, open, .. } = *self;
         let stored_values = self.valid_values.iter().filter(|valid| self.is_stored(valid.value));
         if let Some(body_hash) = stored_values.filter_map(|it| it.value.get_body_hash()).next() {
-            return Some(LocalVote::Publish { body_hash });
+            return Some(LocalEndorsement::Publish { body_hash });
         }
         if !planner.state.get_recovery().is_logged(epoch) {
             let is_withheld = self.valid_values.first()?.value.get_body_hash().is_none();
-            return is_withheld.then_some(LocalVote::Withhold);
+            return is_withheld.then_some(LocalEndorsement::Withhold);
         }
         if let Some(reason) = self.find_abort_reason_of_others() {
-            return Some(LocalVote::Abort(reason));
+            return Some(LocalEndorsement::Abort(reason));
         }
         let lacks_quorum = open.decided_manifest_hash.is_none()
             && (open.is_legacy || planner.is_manifest_blocked(epoch));
-        if lacks_quorum || planner.is_past_vote_deadline(epoch) {
-            return Some(LocalVote::Abort(AbortReason::Timeout));
+        if lacks_quorum || planner.is_past_endorsement_deadline(epoch) {
+            return Some(LocalEndorsement::Abort(AbortReason::Timeout));
         }
         if !open.find_decided_manifest()?.is_evaluated(planner.consortium) {
             let value =
                 Value::Result { manifest_hash: open.decided_manifest_hash?, body_hash: None };
-            return self.is_usable(value).then_some(LocalVote::Withhold);
+            return self.is_usable(value).then_some(LocalEndorsement::Withhold);
         }
         (open.manifest.is_none() && planner.is_shed(epoch))
-            .then_some(LocalVote::Abort(AbortReason::Overload))
+            .then_some(LocalEndorsement::Abort(AbortReason::Overload))
     }
 
     /// Returns a reason if so many other groups have aborted that this group's abort completes a quorum.
     fn find_abort_reason_of_others(&self) -> Option<AbortReason> {
-        let mut aborts = self.votes.iter().filter_map(|vote| match vote.decision {
-            Decision::Abort(reason) if vote.group != self.planner.group => {
-                Some((vote.group, reason))
-            }
-            _ => None,
-        });
+        let mut aborts =
+            self.endorsements.iter().filter_map(|endorsement| match endorsement.decision {
+                Decision::Abort(reason) if endorsement.group != self.planner.group => {
+                    Some((endorsement.group, reason))
+                }
+                _ => None,
+            });
         let group_count = GroupSet::from_iter(aborts.clone().map(|(group, _)| group)).len();
         let (_, reason) = aborts.next()?;
         (group_count + 1 >= self.get_quorums().failure).then_some(reason)
@@ -209,7 +212,7 @@ impl ValueRules for OutcomeRules<'_> {
                 Outcome::Failed => {
                     self.planner.state.get_recovery().is_logged(self.epoch)
                         && (self.open.has_content(Value::Failure)
-                            || find_failure_votes(&self.votes).is_some())
+                            || find_failure_endorsements(&self.endorsements).is_some())
                 }
             }
     }
@@ -227,9 +230,9 @@ impl InstanceRules for OutcomeRules<'_> {
         }
         if values.iter().any(|value| value.replace_version(None) == Value::Failure)
             && !plan.get_epoch(self.epoch).has_content(Value::Failure)
-            && let Some(votes) = find_failure_votes(&self.votes)
+            && let Some(endorsements) = find_failure_endorsements(&self.endorsements)
         {
-            plan.add_record(Record::AddFailureVotes { epoch: self.epoch, votes });
+            plan.add_record(Record::AddFailureEndorsements { epoch: self.epoch, endorsements });
         }
     }
 

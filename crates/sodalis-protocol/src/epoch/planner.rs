@@ -41,8 +41,8 @@ pub struct Planner<'a> {
 
 /// What a leader does next.
 pub struct Plan {
-    /// Every record that is due, in the order in which they apply. The vote that ends an evaluation is
-    /// never among them.
+    /// Every record that is due, in the order in which they apply. The endorsement that ends an
+    /// evaluation is never among them.
     pub records: Vec<Record>,
     pub view_timers: ViewTimers,
     pub missing_bodies: MissingBodies,
@@ -117,9 +117,9 @@ impl Planner<'_> {
         let signatures = self.store.list_signatures(epoch, unsigned.hash).take(signature_count);
         let signatures = BTreeMap::from_iter(signatures);
         let is_failed = unsigned.outcome == Outcome::Failed;
-        let votes = if is_failed { open.failure_votes.clone() } else { Vec::new() };
+        let endorsements = if is_failed { open.failure_endorsements.clone() } else { Vec::new() };
         (signatures.len() == signature_count)
-            .then(|| unsigned.clone().into_entry(signatures, votes))
+            .then(|| unsigned.clone().into_entry(signatures, endorsements))
     }
 
     /// Returns whether a successor inherits `epoch` from `group`.
@@ -135,7 +135,7 @@ impl Planner<'_> {
         self.unix_millis.saturating_sub(self.consortium.get_close_millis(epoch))
     }
 
-    pub(super) fn is_past_vote_deadline(&self, epoch: Epoch) -> bool {
+    pub(super) fn is_past_endorsement_deadline(&self, epoch: Epoch) -> bool {
         let timing = self.consortium.get_configuration(epoch).timing;
         self.get_millis_since_close(epoch) >= timing.vote_deadline_ms
     }

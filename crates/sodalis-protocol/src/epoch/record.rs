@@ -6,12 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Roster;
-use super::open_epoch::LocalVote;
+use super::open_epoch::LocalEndorsement;
 use super::version2::LegacyRecord;
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
 use crate::config::Proposal;
-use crate::ledger::{Entry, Manifest, Vote};
+use crate::ledger::{Endorsement, Entry, Manifest};
 use crate::recovery::RecoveryRecord;
 use crate::restart::FenceRecord;
 use crate::{Digest, Epoch, GroupId, Name, Signature, Signed};
@@ -47,17 +47,19 @@ pub enum Record {
     Seal(Manifest),
     /// Supplies a manifest that a later `Agree` names by its hash.
     AddManifest(Arc<Manifest>),
-    /// Supplies the votes that the entry of `epoch` cites if it fails.
-    AddFailureVotes {
+    /// Supplies the endorsements that the entry of `epoch` cites if it fails.
+    #[serde(rename = "AddFailureVotes")]
+    AddFailureEndorsements {
         epoch: Epoch,
-        votes: Vec<Signed<Vote>>,
+        #[serde(rename = "votes")]
+        endorsements: Vec<Signed<Endorsement>>,
     },
     /// Supplies a proposed version that a later `AttachVersion` or `Agree` names by its fingerprint.
     AddVersion {
         epoch: Epoch,
         proposal: Arc<Proposal>,
     },
-    /// Sets the version that the group's vote will carry.
+    /// Sets the version that the group's endorsement will carry.
     AttachVersion {
         epoch: Epoch,
         fingerprint: Option<Digest>,
@@ -76,10 +78,12 @@ pub enum Record {
         epoch: Epoch,
         body_hash: Digest,
     },
-    /// Casts the group's only vote. A vote for a result needs the decided manifest.
-    Vote {
+    /// Sets the group's only endorsement. An endorsement of a result needs the decided manifest.
+    #[serde(rename = "Vote")]
+    Endorsement {
         epoch: Epoch,
-        vote: LocalVote,
+        #[serde(rename = "vote")]
+        endorsement: LocalEndorsement,
     },
     /// Appends a verified entry to the ledger, even if the group signed another one.
     Adopt(Entry),
@@ -125,7 +129,7 @@ impl Record {
             | Self::Abstain { .. }
             | Self::Seal(_)
             | Self::AddManifest(_)
-            | Self::AddFailureVotes { .. }
+            | Self::AddFailureEndorsements { .. }
             | Self::AddVersion { .. }
             | Self::AttachVersion { .. }
             | Self::Compact { .. } => false,

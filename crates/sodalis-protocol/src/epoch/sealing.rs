@@ -78,8 +78,9 @@ impl GroupState {
             && find_seal().is_some_and(|seal| seal.contributors.get(member) == Some(&id))
     }
 
-    /// Returns whether an epoch that closes a vote deadline before `epoch` is still unsealed. The
-    /// leader seals only at a plausible time, so this bounds the time of every node whose clocks are ahead.
+    /// Returns whether an epoch that closes an endorsement deadline before `epoch` is still
+    /// unsealed. The leader seals only at a plausible time, so this bounds the time of every node
+    /// whose clocks are ahead.
     pub fn is_far_past_seals(&self, group: GroupId, epoch: Epoch, consortium: &Consortium) -> bool {
         let timing = consortium.get_configuration(epoch).timing;
         let unix_millis = timing.get_close_millis(epoch).saturating_sub(timing.vote_deadline_ms);

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{EpochState, EpochStatements, LocalVote, Planner, StatementSet};
+use super::{EpochState, EpochStatements, LocalEndorsement, Planner, StatementSet};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{Instance, Subject, Value};
-use crate::ledger::{Decision, EntryApproval, Vote};
+use crate::ledger::{Decision, Endorsement, EntryApproval};
 use crate::{Digest, Epoch, GroupId, SignatureError, StatementSigning};
 
 /// Signs an epoch again only after its state has changed.
@@ -84,20 +84,21 @@ fn sign_epoch(
             .collect();
     }
     if *signs_outcome {
-        let decision = match open.vote {
-            Some(LocalVote::Abort(reason)) => Some(Decision::Abort(reason)),
+        let decision = match open.endorsement {
+            Some(LocalEndorsement::Abort(reason)) => Some(Decision::Abort(reason)),
             _ => (open.outcome_agreement.input.and_then(|value| open.find_outcome(value)))
                 .map(|outcome| Decision::Commit(outcome.compute_hash())),
         };
-        let vote = decision.map(|decision| Vote { epoch, group, decision });
+        let endorsement = decision.map(|decision| Endorsement { epoch, group, decision });
         let entry = open.unsigned_entry.as_ref();
         let approval = entry.map(|entry| EntryApproval { epoch, group, entry_hash: entry.hash });
         statements.outcome = sign_instance(Subject::Outcome)?;
-        statements.vote = vote.map(|vote| keys.sign_statement(vote)).transpose()?;
+        statements.endorsement =
+            endorsement.map(|endorsement| keys.sign_statement(endorsement)).transpose()?;
         statements.versions = (open.outcome_agreement.list_values().into_iter())
             .filter_map(|it| Some((it.get_version_fingerprint()?, open.find_version(it)?.clone())))
             .collect();
-        statements.failure_votes.clone_from(&open.failure_votes);
+        statements.failure_endorsements.clone_from(&open.failure_endorsements);
         statements.approval = approval.map(|approval| keys.sign_statement(approval)).transpose()?;
     }
     Ok(statements)

@@ -143,7 +143,7 @@ fn find_evaluated_epoch(state: &GroupState) -> Option<Epoch> {
     let mut epochs = state.get_open_epochs().iter();
     epochs
         .find(|(_, open)| {
-            open.manifest.is_some() && open.vote.is_none() && !open.is_outcome_decided()
+            open.manifest.is_some() && open.endorsement.is_none() && !open.is_outcome_decided()
         })
         .map(|(epoch, _)| *epoch)
 }

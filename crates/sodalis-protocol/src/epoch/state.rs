@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, LocalVote, Participation, Record, Roster};
+use super::{EpochState, LocalEndorsement, Participation, Record, Roster};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{AgreementRecord, Instance};
 use crate::config::ProposalPool;
@@ -95,8 +95,8 @@ impl GroupState {
             Record::AddManifest(manifest) => self.update_epoch(manifest.epoch, |open| {
                 open.add_manifest(manifest);
             }),
-            Record::AddFailureVotes { epoch, votes } => {
-                self.update_epoch(epoch, |open| open.failure_votes = votes);
+            Record::AddFailureEndorsements { epoch, endorsements } => {
+                self.update_epoch(epoch, |open| open.failure_endorsements = endorsements);
             }
             Record::AddVersion { epoch, proposal } => self.update_epoch(epoch, |open| {
                 open.versions.entry(proposal.compute_fingerprint()).or_insert(proposal);
@@ -115,9 +115,11 @@ impl GroupState {
                 open.manifest = open.find_decided_manifest().cloned();
             }),
             Record::StoreBody { epoch, body_hash } => self.record_stored_body(epoch, body_hash),
-            Record::Vote { epoch, vote: LocalVote::Abort(_) }
+            Record::Endorsement { epoch, endorsement: LocalEndorsement::Abort(_) }
                 if !self.recovery.is_logged(epoch) => {}
-            Record::Vote { epoch, vote } => self.update_epoch(epoch, |open| open.cast_vote(vote)),
+            Record::Endorsement { epoch, endorsement } => {
+                self.update_epoch(epoch, |open| open.record_endorsement(endorsement))
+            }
             Record::Adopt(entry) => self.adopt_entry(entry),
             Record::AdoptApproved { epoch, hash, signatures } => {
                 if let Some(approved) = self.find_approved_entry(epoch, hash) {
@@ -150,9 +152,14 @@ impl GroupState {
     /// ones. A manifest of 1,000 members has 38 KB, which the log need not repeat.
     pub fn abbreviate_record(&self, record: Record) -> Record {
         match record {
-            Record::Adopt(Entry { epoch, hash, signatures, votes, checkpoint: None, .. })
-                if votes.is_empty() && self.find_approved_entry(epoch, hash).is_some() =>
-            {
+            Record::Adopt(Entry {
+                epoch,
+                hash,
+                signatures,
+                endorsements,
+                checkpoint: None,
+                ..
+            }) if endorsements.is_empty() && self.find_approved_entry(epoch, hash).is_some() => {
                 Record::AdoptApproved { epoch, hash, signatures }
             }
             record => record,
@@ -356,8 +363,8 @@ impl GroupState {
         open.is_some_and(|open| open.certificates.contains_key(&(member.clone(), id)))
     }
 
-    /// Returns whether the shares of `epoch` can be deleted. An abort vote does not allow that,
-    /// because the other groups may still need them.
+    /// Returns whether the shares of `epoch` can be deleted. An abort endorsement does not allow
+    /// that, because the other groups may still need them.
     pub fn are_shares_obsolete(&self, epoch: Epoch) -> bool {
         epoch < self.head.next_epoch
             || self.open_epochs.get(&epoch).is_some_and(|open| open.is_outcome_decided())

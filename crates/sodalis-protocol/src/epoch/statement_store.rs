@@ -8,7 +8,7 @@ use super::{Certificates, EpochStatements, GroupState, Roster, StatementError, S
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{Instance, InstanceStatements};
 use crate::config::Proposal;
-use crate::ledger::{Entry, Manifest, Vote};
+use crate::ledger::{Endorsement, Entry, Manifest};
 use crate::restart::Fence;
 use crate::{Consortium, Digest, Epoch, GroupId, Name, PerGroup, Signature, Signed};
 
@@ -203,16 +203,17 @@ impl StatementStore {
         Some(epoch < end_epoch)
     }
 
-    /// Returns all known votes in group order. A faulty group may have several.
-    pub(super) fn list_votes(&self, epoch: Epoch) -> Vec<Signed<Vote>> {
-        let mut votes = Vec::<Signed<Vote>>::new();
-        for vote in self.list_statements(epoch).flat_map(EpochStatements::list_votes) {
-            if votes.iter().all(|known| known.statement != vote.statement) {
-                votes.push(vote.clone());
+    /// Returns all known endorsements in group order. A faulty group may have several.
+    pub(super) fn list_endorsements(&self, epoch: Epoch) -> Vec<Signed<Endorsement>> {
+        let mut endorsements = Vec::<Signed<Endorsement>>::new();
+        for endorsement in self.list_statements(epoch).flat_map(EpochStatements::list_endorsements)
+        {
+            if endorsements.iter().all(|known| known.statement != endorsement.statement) {
+                endorsements.push(endorsement.clone());
             }
         }
-        votes.sort_by_key(|vote| vote.group);
-        votes
+        endorsements.sort_by_key(|endorsement| endorsement.group);
+        endorsements
     }
 
     pub(super) fn list_signatures(

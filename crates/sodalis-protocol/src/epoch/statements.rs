@@ -9,7 +9,7 @@ use super::{GroupState, MAX_OPEN_EPOCH_COUNT, Roster};
 use crate::acceptance::AcceptanceCertificate;
 use crate::agreement::{Instance, InstanceStatements, Subject};
 use crate::config::Proposal;
-use crate::ledger::{Entry, EntryApproval, Manifest, Vote};
+use crate::ledger::{Endorsement, Entry, EntryApproval, Manifest};
 use crate::rpc::{Access, Rpc};
 use crate::statement_error::StatementError;
 use crate::{Consortium, Digest, Epoch, GroupId, MAX_GROUP_COUNT, Signed};
@@ -27,9 +27,11 @@ pub struct EpochStatements {
     /// The proposed versions that `outcome` names, by fingerprint.
     pub versions: BTreeMap<Digest, Arc<Proposal>>,
     /// The input of `outcome` in the form that a failed entry cites, which names an abort's reason.
-    pub vote: Option<Signed<Vote>>,
-    /// The votes of any groups that justify a failure.
-    pub failure_votes: Vec<Signed<Vote>>,
+    #[serde(rename = "vote")]
+    pub endorsement: Option<Signed<Endorsement>>,
+    /// The endorsements of any groups that justify a failure.
+    #[serde(rename = "failure_votes")]
+    pub failure_endorsements: Vec<Signed<Endorsement>>,
     pub approval: Option<Signed<EntryApproval>>,
 }
 
@@ -148,7 +150,7 @@ impl EpochStatements {
         consortium: &Consortium,
     ) -> Result<(), StatementError> {
         let signers = [
-            self.vote.as_ref().map(|vote| (vote.group, vote.epoch)),
+            self.endorsement.as_ref().map(|endorsement| (endorsement.group, endorsement.epoch)),
             self.approval.as_ref().map(|approval| (approval.group, approval.epoch)),
         ];
         // The sender may still use any other version.
@@ -173,8 +175,8 @@ impl EpochStatements {
         if signers.into_iter().flatten().any(|signer| signer != (sender, epoch))
             || self.manifests.len() > MAX_VALUE_COUNT
             || !self.manifests.iter().all(is_well_formed)
-            || self.failure_votes.len() > MAX_GROUP_COUNT
-            || self.failure_votes.iter().any(|vote| vote.epoch != epoch)
+            || self.failure_endorsements.len() > MAX_GROUP_COUNT
+            || self.failure_endorsements.iter().any(|endorsement| endorsement.epoch != epoch)
         {
             return Err(StatementError::Misplaced(epoch));
         }
@@ -184,13 +186,14 @@ impl EpochStatements {
             self.get_instance(subject).verify_signatures(verified, sender, instance, consortium)?;
         }
         self.approval.iter().try_for_each(|approval| approval.verify_signature(consortium))?;
-        let mut new_votes =
-            self.list_votes().filter(|vote| !verified.list_votes().any(|it| it == *vote));
-        Ok(new_votes.try_for_each(|vote| vote.verify_signature(consortium))?)
+        let mut new_endorsements = self
+            .list_endorsements()
+            .filter(|endorsement| !verified.list_endorsements().any(|it| it == *endorsement));
+        Ok(new_endorsements.try_for_each(|endorsement| endorsement.verify_signature(consortium))?)
     }
 
-    pub(super) fn list_votes(&self) -> impl Iterator<Item = &Signed<Vote>> {
-        self.vote.iter().chain(&self.failure_votes)
+    pub(super) fn list_endorsements(&self) -> impl Iterator<Item = &Signed<Endorsement>> {
+        self.endorsement.iter().chain(&self.failure_endorsements)
     }
 
     /// Returns a value that never decreases from one of a group's statement sets to the next.

@@ -18,7 +18,8 @@ pub enum Stage {
     Manifest,
     Slot,
     Evaluation,
-    Vote(GroupId),
+    #[serde(rename = "Vote")]
+    Endorsement(GroupId),
     Signatures,
     /// The time before this leader's first observation.
     Leader,
@@ -32,7 +33,7 @@ impl fmt::Display for Stage {
             Self::Manifest => formatter.write_str("the agreement on the manifest"),
             Self::Slot => formatter.write_str("an evaluation slot"),
             Self::Evaluation => formatter.write_str("the evaluation"),
-            Self::Vote(group) => write!(formatter, "the vote of group {group}"),
+            Self::Endorsement(group) => write!(formatter, "the vote of group {group}"),
             Self::Signatures => formatter.write_str("signatures"),
             Self::Leader => formatter.write_str("a leader"),
         }
@@ -118,8 +119,8 @@ impl Planner<'_> {
         };
         if open.is_outcome_decided() {
             Stage::Signatures
-        } else if open.vote.is_some() {
-            find_awaited(Subject::Outcome).map_or(Stage::Signatures, Stage::Vote)
+        } else if open.endorsement.is_some() {
+            find_awaited(Subject::Outcome).map_or(Stage::Signatures, Stage::Endorsement)
         } else if open.manifest.is_some() {
             Stage::Evaluation
         } else if open.decided_manifest_hash.is_some() {

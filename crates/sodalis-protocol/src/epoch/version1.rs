@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 
 use super::version2::{self, LegacyEntry, LegacyRecord, StoredParticipation};
-use super::{GroupState, LocalVote, Record, Roster, RosterNode};
+use super::{GroupState, LocalEndorsement, Record, Roster, RosterNode};
 use crate::ledger::{BasicManifest, ChainHead, Contributors, Entry};
 use crate::rpc::{DecodeError, decode_value};
 use crate::version2::PerGroup;
@@ -13,23 +13,44 @@ use crate::{Digest, Epoch, Gaps, GroupId, Name};
 
 #[derive(Deserialize)]
 enum StoredRecord {
-    Accept { epoch: Epoch, member: Name, submission_id: Digest },
-    Announce { epoch: Epoch, member: Name },
-    Seal { epoch: Epoch },
+    Accept {
+        epoch: Epoch,
+        member: Name,
+        submission_id: Digest,
+    },
+    Announce {
+        epoch: Epoch,
+        member: Name,
+    },
+    Seal {
+        epoch: Epoch,
+    },
     Manifest(BasicManifest<'static>),
-    Vote { epoch: Epoch, vote: LocalVote },
+    #[serde(rename = "Vote")]
+    Endorsement {
+        epoch: Epoch,
+        #[serde(rename = "vote")]
+        endorsement: LocalEndorsement,
+    },
     Finalize(LegacyEntry),
     Adopt(Entry),
     Resume(Entry),
-    Compact { epoch: Epoch },
-    SetRoster { group: GroupId, roster: StoredRoster },
-    AdvanceClock { unix_millis: u64 },
+    Compact {
+        epoch: Epoch,
+    },
+    SetRoster {
+        group: GroupId,
+        roster: StoredRoster,
+    },
+    AdvanceClock {
+        unix_millis: u64,
+    },
 }
 
 #[derive(Deserialize)]
 struct StoredRoster {
     generation: u64,
-    /// Name, address, whether the node votes, and since when it is live.
+    /// Name, address, whether the node takes part in elections, and since when it is live.
     nodes: Vec<(Name, String, bool, Option<Epoch>)>,
 }
 
@@ -39,7 +60,8 @@ struct StoredEpoch {
     announced: BTreeSet<Name>,
     is_sealed: bool,
     manifest: Option<BasicManifest<'static>>,
-    vote: Option<LocalVote>,
+    #[serde(rename = "vote")]
+    endorsement: Option<LocalEndorsement>,
     unsigned_entry: Option<LegacyEntry>,
 }
 
@@ -63,7 +85,9 @@ pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
             manifest: manifest.into(),
             accepted_count: None,
         }),
-        StoredRecord::Vote { epoch, vote } => Record::Vote { epoch, vote },
+        StoredRecord::Endorsement { epoch, endorsement } => {
+            Record::Endorsement { epoch, endorsement }
+        }
         StoredRecord::Finalize(entry) => Record::Legacy(LegacyRecord::Finalize(entry)),
         StoredRecord::Adopt(entry) => Record::Adopt(entry),
         StoredRecord::Resume(entry) => Record::Resume(entry),
@@ -80,14 +104,15 @@ pub fn decode_state(bytes: &[u8]) -> Result<GroupState, DecodeError> {
     let StoredState { head, open_epochs, final_epochs, rosters, logical_millis } =
         decode_value(bytes)?;
     let open_epochs = open_epochs.into_iter().map(|(epoch, stored)| {
-        let StoredEpoch { accepted, announced, is_sealed, manifest, vote, unsigned_entry } = stored;
+        let StoredEpoch { accepted, announced, is_sealed, manifest, endorsement, unsigned_entry } =
+            stored;
         let open = version2::StoredEpoch {
             accepted,
             _gaps: Gaps::new(),
             participation: StoredParticipation { announced, ..StoredParticipation::default() },
             is_sealed,
             manifest: manifest.map(Into::into),
-            vote,
+            endorsement,
             unsigned_entry,
         };
         (epoch, open)

@@ -1,34 +1,65 @@
 //! The records and snapshots that releases 0.2.0 and 0.3.0 stored. These types never change.
 //!
 //! Those releases had no certificates and no views. An epoch that they left open keeps the manifest,
-//! the vote and the approved entry that it had, and is marked with [`EpochState::is_legacy`].
+//! the endorsement and the approved entry that it had, and is marked with
+//! [`EpochState::is_legacy`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, FinalEpoch, GroupState, LocalVote, Participation, Record, Roster};
-use crate::ledger::{ChainHead, Contributors, Entry, Manifest, Outcome, UnsignedEntry, Vote};
+use super::{EpochState, FinalEpoch, GroupState, LocalEndorsement, Participation, Record, Roster};
+use crate::ledger::{
+    ChainHead, Contributors, Endorsement, Entry, Manifest, Outcome, UnsignedEntry,
+};
 use crate::rpc::{DecodeError, decode_value};
 use crate::version2::PerGroup;
 use crate::{Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
 
 #[derive(Deserialize)]
 enum StoredRecord {
-    Accept { epoch: Epoch, member: Name, submission_id: Digest, _gap: Option<Gap> },
-    Announce { epoch: Epoch, member: Name },
-    Seal { epoch: Epoch },
+    Accept {
+        epoch: Epoch,
+        member: Name,
+        submission_id: Digest,
+        _gap: Option<Gap>,
+    },
+    Announce {
+        epoch: Epoch,
+        member: Name,
+    },
+    Seal {
+        epoch: Epoch,
+    },
     Manifest(Arc<Manifest>),
-    Vote { epoch: Epoch, vote: LocalVote },
+    #[serde(rename = "Vote")]
+    Endorsement {
+        epoch: Epoch,
+        #[serde(rename = "vote")]
+        endorsement: LocalEndorsement,
+    },
     Finalize(LegacyEntry),
     Adopt(Entry),
     Resume(Entry),
-    Compact { epoch: Epoch },
-    SetRoster { group: GroupId, roster: Roster },
-    AdvanceClock { unix_millis: u64 },
-    Abstain { epoch: Epoch, member: Name },
-    SealWithManifest { manifest: Arc<Manifest>, accepted_count: usize },
+    Compact {
+        epoch: Epoch,
+    },
+    SetRoster {
+        group: GroupId,
+        roster: Roster,
+    },
+    AdvanceClock {
+        unix_millis: u64,
+    },
+    Abstain {
+        epoch: Epoch,
+        member: Name,
+    },
+    SealWithManifest {
+        manifest: Arc<Manifest>,
+        accepted_count: usize,
+    },
     Abbreviated(AbbreviatedRecord),
 }
 
@@ -57,16 +88,22 @@ pub struct LegacyEntry {
     pub epoch: Epoch,
     pub previous_hash: Digest,
     pub outcome: Outcome,
-    pub votes: Vec<Signed<Vote>>,
+    #[serde(rename = "votes")]
+    pub endorsements: Vec<Signed<Endorsement>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AbbreviatedRecord {
     /// The contributors are those of `difference`, and of the group's seal except `removed`.
     Manifest { difference: Manifest, removed: BTreeSet<Name> },
-    /// The outcome is the one that the group voted for.
-    Finalize { epoch: Epoch, previous_hash: Digest, votes: Vec<Signed<Vote>> },
-    /// The outcome is the one that the group voted for.
+    /// The outcome is the one that the group endorsed.
+    Finalize {
+        epoch: Epoch,
+        previous_hash: Digest,
+        #[serde(rename = "votes")]
+        endorsements: Vec<Signed<Endorsement>>,
+    },
+    /// The outcome is the one that the group endorsed.
     Adopt {
         epoch: Epoch,
         previous_hash: Digest,
@@ -90,7 +127,8 @@ pub(super) struct StoredEpoch {
     pub participation: StoredParticipation,
     pub is_sealed: bool,
     pub manifest: Option<Arc<Manifest>>,
-    pub vote: Option<LocalVote>,
+    #[serde(rename = "vote")]
+    pub endorsement: Option<LocalEndorsement>,
     pub unsigned_entry: Option<LegacyEntry>,
 }
 
@@ -113,7 +151,9 @@ pub fn decode_records(bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
         StoredRecord::Manifest(manifest) => {
             Record::Legacy(LegacyRecord::Manifest { manifest, accepted_count: None })
         }
-        StoredRecord::Vote { epoch, vote } => Record::Vote { epoch, vote },
+        StoredRecord::Endorsement { epoch, endorsement } => {
+            Record::Endorsement { epoch, endorsement }
+        }
         StoredRecord::Finalize(entry) => Record::Legacy(LegacyRecord::Finalize(entry)),
         StoredRecord::Adopt(entry) => Record::Adopt(entry),
         StoredRecord::Resume(entry) => Record::Resume(entry),
@@ -156,7 +196,7 @@ pub(super) fn convert_state(stored: StoredState) -> GroupState {
             ..EpochState::default()
         };
         stored.manifest.into_iter().for_each(|manifest| open.set_legacy_manifest(manifest));
-        stored.vote.into_iter().for_each(|vote| open.cast_vote(vote));
+        stored.endorsement.into_iter().for_each(|endorsement| open.record_endorsement(endorsement));
         stored.unsigned_entry.into_iter().for_each(|entry| open.approve_legacy_entry(entry));
         state.open_epochs.insert(epoch, Arc::new(open));
     }
@@ -171,27 +211,27 @@ fn convert_participation(stored: StoredParticipation, accepted: &Contributors) -
 
 impl EpochState {
     fn set_legacy_manifest(&mut self, manifest: Arc<Manifest>) {
-        let is_undecided = self.vote.is_none() && self.unsigned_entry.is_none();
+        let is_undecided = self.endorsement.is_none() && self.unsigned_entry.is_none();
         if self.is_sealed && self.manifest.is_none() && is_undecided {
             self.decided_manifest_hash = Some(self.add_manifest(manifest.clone()));
             self.manifest = Some(manifest);
         }
     }
 
-    fn find_voted_result(&self) -> Option<Outcome> {
+    fn find_endorsed_result(&self) -> Option<Outcome> {
         self.find_outcome(self.outcome_agreement.input?).filter(|it| *it != Outcome::Failed)
     }
 
     fn approve_legacy_entry(&mut self, entry: LegacyEntry) {
-        let LegacyEntry { epoch, previous_hash, outcome, votes } = entry;
+        let LegacyEntry { epoch, previous_hash, outcome, endorsements } = entry;
         let is_failure = outcome == Outcome::Failed;
         if self.unsigned_entry.is_none()
-            && (is_failure || self.find_voted_result().as_ref() == Some(&outcome))
+            && (is_failure || self.find_endorsed_result().as_ref() == Some(&outcome))
         {
             (self.is_sealed, self.is_legacy) = (true, true);
             self.unsigned_entry = Some(UnsignedEntry::new(epoch, previous_hash, outcome, None));
             if is_failure {
-                self.failure_votes = votes;
+                self.failure_endorsements = endorsements;
             }
         }
     }
@@ -244,13 +284,14 @@ impl GroupState {
                 let manifest = Arc::new(Manifest { contributors, ..difference });
                 Record::Legacy(LegacyRecord::Manifest { manifest, accepted_count: None })
             }
-            AbbreviatedRecord::Finalize { epoch, previous_hash, votes } => {
-                let outcome = self.open_epochs.get(&epoch)?.find_voted_result()?;
-                let entry = LegacyEntry { epoch, previous_hash, outcome, votes };
+            AbbreviatedRecord::Finalize { epoch, previous_hash, endorsements } => {
+                let outcome = self.open_epochs.get(&epoch)?.find_endorsed_result()?;
+                let entry = LegacyEntry { epoch, previous_hash, outcome, endorsements };
                 Record::Legacy(LegacyRecord::Finalize(entry))
             }
             AbbreviatedRecord::Adopt { epoch, previous_hash, hash, signatures } => {
-                let (outcome, votes) = (self.open_epochs.get(&epoch)?.find_voted_result()?, vec![]);
+                let (outcome, endorsements) =
+                    (self.open_epochs.get(&epoch)?.find_endorsed_result()?, vec![]);
                 Record::Adopt(Entry {
                     epoch,
                     previous_hash,
@@ -258,7 +299,7 @@ impl GroupState {
                     proposal: None,
                     hash,
                     signatures,
-                    votes,
+                    endorsements,
                     checkpoint: None,
                 })
             }

@@ -10,13 +10,13 @@ use crate::config::Proposal;
 use crate::{Digest, Epoch};
 
 impl Planner<'_> {
-    /// Sets the version that the group's next vote carries. The node that completes the evaluation casts
-    /// that vote, so the choice is committed before.
+    /// Sets the version that the group's next endorsement carries. The node that completes the
+    /// evaluation commits that endorsement, so the choice is committed before.
     pub(super) fn plan_attachment(&self, plan: &mut Plan) {
         let epoch = plan.state.get_head().next_epoch;
         let (open, proposal) = (plan.get_epoch(epoch), self.choose_version(&plan.state, epoch));
         let fingerprint = proposal.map(|proposal| proposal.compute_fingerprint());
-        if open.vote.is_none() && open.attached_version != fingerprint {
+        if open.endorsement.is_none() && open.attached_version != fingerprint {
             fingerprint.into_iter().for_each(|it| self.plan_version_content(epoch, it, plan));
             plan.add_record(Record::AttachVersion { epoch, fingerprint });
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::outcome::EncodedOutcome;
-use super::{AbortReason, Decision, Outcome, Status, Vote, find_failure_votes};
+use super::{AbortReason, Decision, Endorsement, Outcome, Status, find_failure_endorsements};
 use crate::config::Proposal;
 use crate::quorum::Quorums;
 use crate::recovery::CheckpointProof;
@@ -27,9 +27,9 @@ pub struct Entry {
     pub hash: Digest,
     /// Signatures of [`EntryApproval`] statements.
     pub signatures: BTreeMap<GroupId, Signature>,
-    /// The votes that justify a failed entry; otherwise empty. They are outside `hash`, so two
-    /// copies of one failed entry may give different reasons.
-    pub votes: Vec<Signed<Vote>>,
+    /// The endorsements that justify a failed entry; otherwise empty. They are outside `hash`, so
+    /// two copies of one failed entry may give different reasons.
+    pub endorsements: Vec<Signed<Endorsement>>,
     /// If present, `signatures` are those of operators on a checkpoint.
     pub checkpoint: Option<CheckpointProof>,
 }
@@ -43,12 +43,14 @@ struct EncodedEntry<O> {
     outcome: O,
     hash: Digest,
     signatures: BTreeMap<GroupId, Signature>,
-    votes: Vec<Signed<Vote>>,
+    #[serde(rename = "votes")]
+    endorsements: Vec<Signed<Endorsement>>,
 }
 
 impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
     fn from(encoded: EncodedEntry<EncodedOutcome<'_>>) -> Self {
-        let EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes } = encoded;
+        let EncodedEntry { epoch, previous_hash, outcome, hash, signatures, endorsements } =
+            encoded;
         let (proposal, checkpoint) = match &outcome {
             EncodedOutcome::Extended { proposal, checkpoint, .. } => {
                 (proposal.clone(), checkpoint.clone())
@@ -62,7 +64,7 @@ impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
             proposal,
             hash,
             signatures,
-            votes,
+            endorsements,
             checkpoint,
         }
     }
@@ -70,15 +72,24 @@ impl From<EncodedEntry<EncodedOutcome<'_>>> for Entry {
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        let Self { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint } =
-            self.clone();
+        let Self {
+            epoch,
+            previous_hash,
+            outcome,
+            proposal,
+            hash,
+            signatures,
+            endorsements,
+            checkpoint,
+        } = self.clone();
         if proposal.is_none() && checkpoint.is_none() {
-            return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }
+            return EncodedEntry { epoch, previous_hash, outcome, hash, signatures, endorsements }
                 .serialize(output);
         }
         let result = outcome.get_manifest().map(|it| (it.clone(), outcome.get_body_hash()));
         let outcome = EncodedOutcome::Extended { result, proposal, checkpoint };
-        EncodedEntry { epoch, previous_hash, outcome, hash, signatures, votes }.serialize(output)
+        EncodedEntry { epoch, previous_hash, outcome, hash, signatures, endorsements }
+            .serialize(output)
     }
 }
 
@@ -120,10 +131,19 @@ impl UnsignedEntry {
     pub fn into_entry(
         self,
         signatures: BTreeMap<GroupId, Signature>,
-        votes: Vec<Signed<Vote>>,
+        endorsements: Vec<Signed<Endorsement>>,
     ) -> Entry {
         let Self { epoch, previous_hash, outcome, proposal, hash } = self;
-        Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint: None }
+        Entry {
+            epoch,
+            previous_hash,
+            outcome,
+            proposal,
+            hash,
+            signatures,
+            endorsements,
+            checkpoint: None,
+        }
     }
 }
 
@@ -160,7 +180,7 @@ pub enum EntryError {
     #[error(transparent)]
     Signature(#[from] SignatureError),
     #[error("epoch {epoch}: the attached votes do not justify the status {status}")]
-    Votes { epoch: Epoch, status: Status },
+    Endorsements { epoch: Epoch, status: Status },
     #[error("epoch {epoch} used configuration {received}, which is not the one known for it")]
     Configuration { epoch: Epoch, received: Digest },
     #[error("epoch {epoch} records an invalid version: {cause}")]
@@ -199,13 +219,17 @@ impl Entry {
             Signed { statement, signature }.verify_signature(consortium)?;
         }
         let is_justified = match self.outcome {
-            Outcome::Failed => find_failure_votes(&self.votes).as_ref() == Some(&self.votes),
-            _ => self.votes.is_empty(),
+            Outcome::Failed => {
+                find_failure_endorsements(&self.endorsements).as_ref() == Some(&self.endorsements)
+            }
+            _ => self.endorsements.is_empty(),
         };
-        if !is_justified || self.votes.iter().any(|vote| vote.epoch != epoch) {
-            return Err(EntryError::Votes { epoch, status });
+        if !is_justified || self.endorsements.iter().any(|endorsement| endorsement.epoch != epoch) {
+            return Err(EntryError::Endorsements { epoch, status });
         }
-        self.votes.iter().try_for_each(|vote| vote.verify_signature(consortium))?;
+        self.endorsements
+            .iter()
+            .try_for_each(|endorsement| endorsement.verify_signature(consortium))?;
         self.verify_proposal(consortium)
     }
 
@@ -227,7 +251,7 @@ impl Entry {
         if self.checkpoint.is_some() && self.outcome == Outcome::Failed {
             return Some(AbortReason::Checkpoint);
         }
-        self.votes.first().map(|vote| match vote.decision {
+        self.endorsements.first().map(|endorsement| match endorsement.decision {
             Decision::Abort(reason) => reason,
             Decision::Commit(_) => AbortReason::Disagreement,
         })

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Activity, Findings, FindingsFormat, InvalidShard, Source};
 
-use super::{AbortReason, Entry, Manifest, Outcome, Status, Vote, compute_body_hash};
+use super::{AbortReason, Endorsement, Entry, Manifest, Outcome, Status, compute_body_hash};
 use crate::config::Proposal;
 use crate::recovery::CheckpointProof;
 use crate::{Consortium, Digest, Epoch, Gap, Gaps, GroupId, GroupSet, Name, Signature, Signed};
@@ -50,7 +50,8 @@ pub struct EpochResult {
     #[serde(deserialize_with = "deserialize_signatures")]
     pub signatures: BTreeMap<GroupId, Signature>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub votes: Vec<Signed<Vote>>,
+    #[serde(rename = "votes")]
+    pub endorsements: Vec<Signed<Endorsement>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<CheckpointProof>,
 }
@@ -149,7 +150,7 @@ impl EpochResult {
             previous_hash: entry.previous_hash,
             hash: entry.hash,
             signatures: entry.signatures.clone(),
-            votes: entry.votes.clone(),
+            endorsements: entry.endorsements.clone(),
             checkpoint: entry.checkpoint.clone(),
         }
     }
@@ -235,10 +236,18 @@ impl EpochResult {
             Status::Failed if manifest.contributors.is_empty() => Outcome::Failed,
             Status::Failed => return Err("a failed result cannot have contributors".into()),
         };
-        let Self { epoch, previous_hash, hash, signatures, votes, checkpoint, .. } = self;
+        let Self { epoch, previous_hash, hash, signatures, endorsements, checkpoint, .. } = self;
         let proposal = self.recorded_version.map(|it| it.find_proposal(consortium)).transpose()?;
-        let entry =
-            Entry { epoch, previous_hash, outcome, proposal, hash, signatures, votes, checkpoint };
+        let entry = Entry {
+            epoch,
+            previous_hash,
+            outcome,
+            proposal,
+            hash,
+            signatures,
+            endorsements,
+            checkpoint,
+        };
         if entry.get_failure_reason() != self.reason {
             return Err("reason does not follow from the attached votes".into());
         }

@@ -82,8 +82,8 @@ impl CheckpointProof {
             }
             (decision, _) => decision.is_none() && entry.outcome == Outcome::Failed,
         };
-        if !is_decided || !entry.votes.is_empty() {
-            return Err(EntryError::Votes { epoch, status });
+        if !is_decided || !entry.endorsements.is_empty() {
+            return Err(EntryError::Endorsements { epoch, status });
         }
         let fingerprint = self.compute_fingerprint(entry.hash, configuration.consortium_id);
         for (&group, signature) in &entry.signatures {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sodalis_protocol::agreement::{AgreementRecord, InstanceStatements, Proposal};
-use sodalis_protocol::epoch::{LocalVote, Record, StatementSet};
+use sodalis_protocol::epoch::{LocalEndorsement, Record, StatementSet};
 use sodalis_protocol::ledger::{AbortReason, Status};
 use sodalis_protocol::{GroupId, GroupSet};
 
@@ -12,7 +12,7 @@ use crate::group::{
     has_first_manifest,
 };
 
-const PUBLISH: LocalVote = LocalVote::Publish { body_hash: ID };
+const PUBLISH: LocalEndorsement = LocalEndorsement::Publish { body_hash: ID };
 
 /// Returns four groups that have sealed so many members each, and the close of their epoch.
 fn create_sealed_groups(member_counts: [usize; 4]) -> (Vec<Group>, u64) {
@@ -25,19 +25,19 @@ fn create_sealed_groups(member_counts: [usize; 4]) -> (Vec<Group>, u64) {
     (groups, close_millis)
 }
 
-fn cast_votes(groups: &mut [Group], vote: LocalVote) {
-    groups
-        .iter_mut()
-        .for_each(|group| group.state.apply_record(Record::Vote { epoch: FIRST, vote }));
+fn record_endorsements(groups: &mut [Group], endorsement: LocalEndorsement) {
+    groups.iter_mut().for_each(|group| {
+        group.state.apply_record(Record::Endorsement { epoch: FIRST, endorsement })
+    });
 }
 
 #[test]
-fn any_three_groups_decide_equal_seals_in_two_rounds_and_publish_on_two_votes() {
+fn any_three_groups_decide_equal_seals_in_two_rounds_and_publish_on_two_endorsements() {
     for absent_index in 0..4 {
         let (mut groups, unix_millis) = create_sealed_groups([20; 4]);
         groups.remove(absent_index);
         assert_eq!(exchange_until(&mut groups, unix_millis, has_first_manifest), 2);
-        cast_votes(&mut groups[..2], PUBLISH);
+        record_endorsements(&mut groups[..2], PUBLISH);
         assert_eq!(finish_first_epoch(&mut groups, unix_millis).outcome.get_body_hash(), Some(ID));
     }
 }
@@ -81,9 +81,12 @@ fn one_group_cannot_force_a_view_change() {
 fn abort_of_one_of_four_groups_fails_nothing_and_that_of_two_fails_the_epoch() {
     for (abort_count, expected) in [(1, Status::Published), (2, Status::Failed)] {
         let (mut groups, unix_millis) = create_sealed_groups([20; 4]);
-        cast_votes(&mut groups[..abort_count], LocalVote::Abort(AbortReason::Overload));
+        record_endorsements(
+            &mut groups[..abort_count],
+            LocalEndorsement::Abort(AbortReason::Overload),
+        );
         exchange_statement_sets(&mut groups, 30, unix_millis);
-        cast_votes(&mut groups, PUBLISH);
+        record_endorsements(&mut groups, PUBLISH);
         assert_eq!(finish_first_epoch(&mut groups, unix_millis).outcome.get_status(), expected);
     }
 }

@@ -181,7 +181,10 @@ fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
     assert_eq!(kept.checkpoint, serde_json::from_str(&json).unwrap());
     let mut unproven = kept.clone();
     unproven.checkpoint.as_mut().unwrap().decision = None;
-    assert!(matches!(unproven.verify_signatures(&consortium), Err(EntryError::Votes { .. })));
+    assert!(matches!(
+        unproven.verify_signatures(&consortium),
+        Err(EntryError::Endorsements { .. })
+    ));
 
     let forgeries: [fn(&mut CertifiedOutcome); 3] = [
         |it| _ = it.decision.signatures.remove(&C),
@@ -198,7 +201,7 @@ fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
         let mut forged = checkpoint.clone();
         forge_outcome(forged.outcomes.get_mut(&FIRST).unwrap());
         let error = sign_entries(&forged, &keys, &consortium).unwrap_err();
-        assert!(matches!(error, EntryError::Votes { epoch: FIRST, .. }), "{error}");
+        assert!(matches!(error, EntryError::Endorsements { epoch: FIRST, .. }), "{error}");
     }
 }
 
@@ -263,8 +266,8 @@ fn group_accepts_a_second_checkpoint_only_if_it_extends_the_first_or_an_entry_re
     group.state.check_checkpoint(&Checkpoint::new(uploaded.get_head())).unwrap();
 }
 
-/// The faulty group b can assemble the result's entry. It shows group c its vote for that result, and
-/// then every statement of a failure.
+/// The faulty group b can assemble the result's entry. It shows group c its endorsement of that
+/// result, and then every statement of a failure.
 #[test]
 fn group_without_a_log_and_a_faulty_one_cannot_fail_a_signed_result() {
     let mut groups = create_groups::<3>();
@@ -296,6 +299,6 @@ fn two_groups_without_a_log_sign_nothing_about_an_earlier_epoch() {
             exchange_statement_sets(&mut groups, 1, unix_millis);
             assert!(groups[..2].iter().all(|it| !it.sign_state().epochs.contains_key(&FIRST)));
         }
-        assert!(groups[2].sign_state().epochs[&FIRST].vote.is_some());
+        assert!(groups[2].sign_state().epochs[&FIRST].endorsement.is_some());
     }
 }

@@ -2,7 +2,7 @@
 
 use ipnet::IpNet;
 use sodalis_protocol::config::SignedConfiguration;
-use sodalis_protocol::ledger::{AbortReason, Decision, Vote};
+use sodalis_protocol::ledger::{AbortReason, Decision, Endorsement};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{
     Configuration, Consortium, GroupId, GroupSet, Keyring, Party, PerGroup, SignatureError,
@@ -159,11 +159,11 @@ fn successor_in_a_cancelled_handover_signs_nothing_more() {
         pending.create_extension(&[TestConsortium::sign_configuration(cancellation)]).unwrap();
 
     let keyring = Keyring::new([successor_key]);
-    let vote = Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
-    let earlier_vote = keyring.sign_statement(vote, &pending).unwrap();
-    assert_eq!(earlier_vote.verify_signature(&cancelled), Ok(()));
+    let endorsement = Endorsement { epoch, group, decision: Decision::Abort(AbortReason::Timeout) };
+    let earlier_endorsement = keyring.sign_statement(endorsement, &pending).unwrap();
+    assert_eq!(earlier_endorsement.verify_signature(&cancelled), Ok(()));
     let expected = SignatureError::MissingKey { signer: Party::Group(group), epoch };
-    assert_eq!(keyring.sign_statement(vote, &cancelled), Err(expected));
+    assert_eq!(keyring.sign_statement(endorsement, &cancelled), Err(expected));
 }
 
 #[test]

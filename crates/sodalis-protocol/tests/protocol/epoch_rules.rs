@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sodalis_protocol::agreement::Value;
 use sodalis_protocol::epoch::{
-    LocalVote, Record, Stage, StatementError, StatementStore, TimelineRecorder,
+    LocalEndorsement, Record, Stage, StatementError, StatementStore, TimelineRecorder,
 };
 use sodalis_protocol::ledger::{AbortReason, Status};
 use sodalis_protocol::submission::Verdict;
@@ -124,7 +124,7 @@ fn outage_of_one_group_does_not_count_as_overload() {
         }
         assert_eq!(list_failure_reasons(&groups[0]), [Some(AbortReason::Timeout)]);
         assert_eq!(list_evaluated_indexes(&mut groups, 27_000), [1]);
-        assert!(groups[0].state.get_open_epochs().values().all(|open| open.vote.is_none()));
+        assert!(groups[0].state.get_open_epochs().values().all(|open| open.endorsement.is_none()));
     }
 }
 
@@ -151,8 +151,11 @@ fn log_of_a_normal_epoch_does_not_grow_with_the_contributors() {
             (groups[0].consortium.get_close_millis(FIRST) + 3_000, 0);
         while groups[0].state.get_head().next_epoch == FIRST {
             byte_count += exchange_statement_sets(&mut groups, 1, unix_millis);
-            let vote = Record::Vote { epoch: FIRST, vote: LocalVote::Publish { body_hash: ID } };
-            groups.iter_mut().for_each(|group| group.state.apply_record(vote.clone()));
+            let endorsement = Record::Endorsement {
+                epoch: FIRST,
+                endorsement: LocalEndorsement::Publish { body_hash: ID },
+            };
+            groups.iter_mut().for_each(|group| group.state.apply_record(endorsement.clone()));
         }
         let entry = finish_first_epoch(&mut groups, unix_millis);
         assert_eq!(entry.outcome.get_manifest().unwrap().contributors.len(), member_count);

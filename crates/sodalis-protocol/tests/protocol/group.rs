@@ -206,8 +206,8 @@ pub fn has_first_manifest(group: &Group) -> bool {
     group.state.find_decided_manifest(FIRST).is_some()
 }
 
-pub fn has_first_vote(group: &Group) -> bool {
-    group.state.get_open_epochs().get(&FIRST).is_some_and(|open| open.vote.is_some())
+pub fn has_first_endorsement(group: &Group) -> bool {
+    group.state.get_open_epochs().get(&FIRST).is_some_and(|open| open.endorsement.is_some())
 }
 
 pub fn has_first_approval(group: &Group) -> bool {

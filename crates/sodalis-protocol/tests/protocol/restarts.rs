@@ -8,7 +8,7 @@ use sodalis_protocol::testing::{TestConsortium, create_roster};
 
 use crate::group::{
     FIRST, Group, ID, create_groups, exchange_statement_sets, exchange_until, finish_first_epoch,
-    has_first_approval, has_first_manifest, has_first_vote,
+    has_first_approval, has_first_endorsement, has_first_manifest,
 };
 
 #[test]
@@ -116,11 +116,11 @@ fn restart_group(group: &mut Group, is_state_empty: bool) {
 }
 
 #[test]
-fn group_that_has_lost_its_vote_completes_the_result_that_the_others_have_signed() {
+fn group_that_has_lost_its_endorsement_completes_the_result_that_the_others_have_signed() {
     for round_count in 0..3 {
         let mut groups = create_groups::<3>();
         let close_millis = groups[0].consortium.get_close_millis(FIRST);
-        exchange_until(&mut groups, close_millis + 5_000, has_first_vote);
+        exchange_until(&mut groups, close_millis + 5_000, has_first_endorsement);
         exchange_statement_sets(&mut groups, round_count, close_millis + 5_000);
 
         restart_with_empty_log(&mut groups[0]);

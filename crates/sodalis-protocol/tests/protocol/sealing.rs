@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sodalis_protocol::epoch::{LocalVote, Record};
+use sodalis_protocol::epoch::{LocalEndorsement, Record};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, Epoch, Gap, GroupId, GroupSet};
@@ -99,8 +99,8 @@ fn timely_certificate_restores_the_wait_even_after_its_epoch_is_final() {
     }
     let unix_millis = groups[0].consortium.get_close_millis(FIRST + 2);
     for epoch in [FIRST, SECOND, FIRST + 2] {
-        let vote = LocalVote::Abort(AbortReason::Timeout);
-        groups[2].state.apply_record(Record::Vote { epoch, vote });
+        let endorsement = LocalEndorsement::Abort(AbortReason::Timeout);
+        groups[2].state.apply_record(Record::Endorsement { epoch, endorsement });
     }
     exchange_statement_sets(&mut groups, 5, unix_millis);
     let group = &mut groups[0];
@@ -151,8 +151,8 @@ fn faulty_group_cannot_make_a_straggler_by_aborting_before_its_upload() {
     let mut groups = create_groups::<3>();
     for epoch in [FIRST, SECOND] {
         start_epoch(&mut groups[0], epoch, 0..19);
-        let vote = LocalVote::Abort(AbortReason::Timeout);
-        groups[2].state.apply_record(Record::Vote { epoch, vote });
+        let endorsement = LocalEndorsement::Abort(AbortReason::Timeout);
+        groups[2].state.apply_record(Record::Endorsement { epoch, endorsement });
         let unix_millis = groups[0].consortium.get_close_millis(epoch) + 500;
         exchange_statement_sets(&mut groups, 5, unix_millis);
     }

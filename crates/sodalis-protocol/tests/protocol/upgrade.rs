@@ -2,21 +2,22 @@
 
 use sodalis_protocol::GroupId;
 use sodalis_protocol::epoch::version2::{LegacyEntry, LegacyRecord};
-use sodalis_protocol::epoch::{LocalVote, Record};
-use sodalis_protocol::ledger::{AbortReason, Decision, Outcome, Vote};
+use sodalis_protocol::epoch::{LocalEndorsement, Record};
+use sodalis_protocol::ledger::{AbortReason, Decision, Endorsement, Outcome};
 use sodalis_protocol::testing::TestConsortium;
 
 use crate::group::{FIRST, ID, create_groups, finish_first_epoch};
 use Step::*;
 
-/// The last record of a group. It has all earlier ones, except for the other kind of vote and entry.
+/// The last record of a group. It has all earlier ones, except for the other kind of endorsement
+/// and entry.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Step {
     Accepted,
     Sealed,
     Admitted,
     Aborted,
-    Voted,
+    Endorsed,
     ApprovedResult,
     ApprovedFailure,
 }
@@ -28,10 +29,18 @@ fn finish_legacy_epoch(steps: [Step; 3]) -> bool {
         (keys.create_manifest(epoch), keys.consortium.get_genesis().hash);
     let result = Outcome::Published { manifest: manifest.clone(), body_hash: ID };
     let reason = AbortReason::Overload;
-    let abort =
-        keys.sign_statement(Vote { epoch, group: GroupId::A, decision: Decision::Abort(reason) });
-    let create_approval = |outcome, votes| {
-        Record::Legacy(LegacyRecord::Finalize(LegacyEntry { epoch, previous_hash, outcome, votes }))
+    let abort = keys.sign_statement(Endorsement {
+        epoch,
+        group: GroupId::A,
+        decision: Decision::Abort(reason),
+    });
+    let create_approval = |outcome, endorsements| {
+        Record::Legacy(LegacyRecord::Finalize(LegacyEntry {
+            epoch,
+            previous_hash,
+            outcome,
+            endorsements,
+        }))
     };
     for (group, step) in groups.iter_mut().zip(steps) {
         let accepts = (manifest.contributors.clone().into_iter()).map(|(member, submission_id)| {
@@ -41,9 +50,14 @@ fn finish_legacy_epoch(steps: [Step; 3]) -> bool {
         let records = [
             (step >= Sealed).then_some(Record::Legacy(LegacyRecord::Seal { epoch })),
             (step >= Admitted).then_some(Record::Legacy(admission)),
-            (step == Aborted).then_some(Record::Vote { epoch, vote: LocalVote::Abort(reason) }),
-            (step >= Voted)
-                .then_some(Record::Vote { epoch, vote: LocalVote::Publish { body_hash: ID } }),
+            (step == Aborted).then_some(Record::Endorsement {
+                epoch,
+                endorsement: LocalEndorsement::Abort(reason),
+            }),
+            (step >= Endorsed).then_some(Record::Endorsement {
+                epoch,
+                endorsement: LocalEndorsement::Publish { body_hash: ID },
+            }),
             (step == ApprovedResult).then(|| create_approval(result.clone(), Vec::new())),
             (step == ApprovedFailure)
                 .then(|| create_approval(Outcome::Failed, vec![abort.clone()])),
@@ -59,10 +73,13 @@ fn finish_legacy_epoch(steps: [Step; 3]) -> bool {
 }
 
 #[test]
-fn result_for_which_the_groups_had_voted_is_published() {
-    for steps in
-        [[Voted; 3], [Voted, ApprovedResult, Voted], [ApprovedResult; 3], [Admitted, Voted, Voted]]
-    {
+fn result_that_the_groups_had_endorsed_is_published() {
+    for steps in [
+        [Endorsed; 3],
+        [Endorsed, ApprovedResult, Endorsed],
+        [ApprovedResult; 3],
+        [Admitted, Endorsed, Endorsed],
+    ] {
         assert!(finish_legacy_epoch(steps), "{steps:?}");
     }
 }
@@ -73,8 +90,8 @@ fn epoch_without_a_manifest_or_with_an_abort_fails() {
         [Accepted; 3],
         [Accepted, Sealed, Sealed],
         [Sealed, Admitted, Admitted],
-        [Aborted, Voted, Voted],
-        [Aborted, Voted, ApprovedFailure],
+        [Aborted, Endorsed, Endorsed],
+        [Aborted, Endorsed, ApprovedFailure],
     ] {
         assert!(!finish_legacy_epoch(steps), "{steps:?}");
     }

@@ -166,8 +166,10 @@ fn check_uniqueness(history: &History, _: &Consortium) -> Result<(), String> {
             ));
         }
     }
-    let conflicts =
-        [("votes", history.votes.find_conflict()), ("entries", history.approvals.find_conflict())];
+    let conflicts = [
+        ("endorsements", history.endorsements.find_conflict()),
+        ("entries", history.approvals.find_conflict()),
+    ];
     for (statements, conflict) in conflicts {
         if let Some((epoch, group)) = conflict {
             return Err(format!("epoch {epoch}: group {group} signed two {statements}"));

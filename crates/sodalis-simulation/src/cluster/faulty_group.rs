@@ -4,13 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_aggregator::peer_api::{DeliverMessages, GetVotedBody};
+use sodalis_aggregator::peer_api::{DeliverMessages, GetEndorsedBody};
 use sodalis_net::Message;
 use sodalis_protocol::agreement::{
     Commit, Instance, InstanceStatements, Prepare, Subject, Value, ViewChange, ViewStatement,
 };
 use sodalis_protocol::epoch::{EpochStatements, StatementSet};
-use sodalis_protocol::ledger::{AbortReason, Decision, EntryApproval, Vote};
+use sodalis_protocol::ledger::{AbortReason, Decision, Endorsement, EntryApproval};
 use sodalis_protocol::member_api::{Submit, SubmitResponse};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
@@ -37,8 +37,8 @@ pub enum Misbehavior {
     DelayStatements(Duration),
     /// Each group gets another seal or proposal, which lacks a member or has an invented submission.
     ContradictSeals,
-    /// One group gets an abort, and the next a vote for a forged result.
-    ContradictVotes,
+    /// One group gets an abort, and the next an endorsement of a forged result.
+    ContradictEndorsements,
     /// The group claims to be in the last view, and to be fenced for ever.
     ClaimLastView,
     DelayGates(Duration),
@@ -55,7 +55,7 @@ impl Misbehavior {
         Self::DelayStatements(Duration::from_millis(450)),
         Self::DelayStatements(Duration::from_millis(900)),
         Self::ContradictSeals,
-        Self::ContradictVotes,
+        Self::ContradictEndorsements,
         Self::ClaimLastView,
         Self::DelayGates(Duration::from_millis(150)),
         Self::DelayGates(Duration::from_millis(1_900)),
@@ -103,7 +103,7 @@ impl FaultyGroup {
             (Misbehavior::DelayGates(delay), DeliverMessages::METHOD, false)
             | (Misbehavior::DelayStatements(delay), StatementSet::METHOD, false) => return delay,
             (Misbehavior::FlipGates, DeliverMessages::METHOD, false)
-            | (Misbehavior::CorruptBodies, GetVotedBody::METHOD, true) => {
+            | (Misbehavior::CorruptBodies, GetEndorsedBody::METHOD, true) => {
                 for attachment in &mut message.attachments {
                     let mut bytes = attachment.to_vec();
                     bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
@@ -139,7 +139,9 @@ impl FaultyGroup {
             let statements = Arc::make_mut(statements);
             match misbehavior {
                 Misbehavior::ContradictSeals => self.alter_seal(epoch, variant, statements),
-                Misbehavior::ContradictVotes => self.alter_vote(epoch, variant, statements),
+                Misbehavior::ContradictEndorsements => {
+                    self.alter_endorsement(epoch, variant, statements)
+                }
                 Misbehavior::ClaimLastView => {
                     [statements.manifest.view_change, statements.outcome.view_change] =
                         [Subject::Manifest, Subject::Outcome].map(|subject| {
@@ -175,7 +177,7 @@ impl FaultyGroup {
         );
     }
 
-    fn alter_vote(&self, epoch: Epoch, variant: usize, statements: &mut EpochStatements) {
+    fn alter_endorsement(&self, epoch: Epoch, variant: usize, statements: &mut EpochStatements) {
         let (group, forged_hash) = (self.group, Digest::default());
         let decided_hash =
             statements.manifest.decision.as_ref().and_then(|it| it.value.get_manifest_hash());
@@ -191,7 +193,8 @@ impl FaultyGroup {
             value,
             &mut statements.outcome,
         );
-        statements.vote = Some(self.keys.sign_statement(Vote { epoch, group, decision }));
+        statements.endorsement =
+            Some(self.keys.sign_statement(Endorsement { epoch, group, decision }));
         statements.approval =
             Some(self.keys.sign_statement(EntryApproval { epoch, group, entry_hash: forged_hash }));
     }

@@ -21,7 +21,7 @@ use crate::world::{Machine, Withholding, World};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 const FAULT_END_TIME: Duration = Duration::from_secs(35);
-/// Exceeds the vote deadline, so that the end of a fault rescues no epoch.
+/// Exceeds the endorsement deadline, so that the end of a fault rescues no epoch.
 const MIN_LASTING_FAULT_DURATION: Duration = Duration::from_secs(35);
 /// How much longer than a healthy epoch one may take while the spare is down for maintenance.
 const MAX_MAINTENANCE_DELAY: Duration = Duration::from_millis(300);

@@ -50,7 +50,7 @@ pub struct Delivery {
     pub unix_millis: u64,
 }
 
-/// The state when the first vote for a loss of shares was seen.
+/// The state when the first endorsement for a loss of shares was seen.
 pub struct ShareLoss {
     pub unix_millis: u64,
     pub acknowledged_members: BTreeSet<Name>,
@@ -64,13 +64,13 @@ pub struct History {
     pub submissions: Variants<(Epoch, Name), Digest>,
     /// The verdicts of the receipts, by epoch, member and group.
     pub verdicts: Variants<(Epoch, Name, GroupId), Verdict>,
-    /// Those of view 0 are the seals and the votes.
+    /// Those of view 0 are the seals and the endorsements.
     pub prepares: Variants<(Instance, View, GroupId), Value>,
     pub commits: Variants<(Instance, View, GroupId), Value>,
     /// The contributors of the manifests that any group has decided.
     pub manifests: Variants<Epoch, Contributors>,
-    pub votes: Variants<(Epoch, GroupId), Decision>,
-    /// The epochs that a group has voted to abort for lost shares.
+    pub endorsements: Variants<(Epoch, GroupId), Decision>,
+    /// The epochs that a group has endorsed aborting for lost shares.
     pub share_losses: BTreeMap<Epoch, ShareLoss>,
     pub approvals: Variants<(Epoch, GroupId), Digest>,
     /// The hashes of the results that any group computed, published or not.
@@ -134,9 +134,9 @@ impl History {
             {
                 self.manifests.insert_value(epoch, &manifest.contributors);
             }
-            if let Some(vote) = &statements.vote {
-                self.votes.insert_value((epoch, vote.group), &vote.decision);
-                if vote.decision == Decision::Abort(AbortReason::LostShares) {
+            if let Some(endorsement) = &statements.endorsement {
+                self.endorsements.insert_value((epoch, endorsement.group), &endorsement.decision);
+                if endorsement.decision == Decision::Abort(AbortReason::LostShares) {
                     let members =
                         self.deliveries.keys().filter(|member| self.is_acknowledged(epoch, member));
                     let acknowledged_members = members.cloned().collect();

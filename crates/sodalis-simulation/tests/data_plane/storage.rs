@@ -387,9 +387,9 @@ fn node_without_a_majority_deletes_the_shares_of_an_epoch_that_has_ended() {
     }
 }
 
-/// Two of three groups that have voted for a result can neither certify it nor justify a failure.
+/// Two of three groups that have endorsed a result can neither certify it nor justify a failure.
 #[test]
-fn group_that_stops_after_two_votes_delays_the_result_only_among_three_groups() {
+fn group_that_stops_after_two_endorsements_delays_the_result_only_among_three_groups() {
     let stop_group_c = async |cluster: &Cluster| {
         cluster.set_interceptor(|machine, method, _| {
             let is_blocked =

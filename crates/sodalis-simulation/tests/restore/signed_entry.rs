@@ -14,7 +14,7 @@ fn check_restore_after_link_failure(lead: Duration, has_gateways: bool) -> bool 
         cluster.wait_for_result(FIRST_EPOCH + 1).await;
         sleep(Duration::from_secs(1)).await;
         let backup = back_up_ledger(&cluster.nodes.a[0]);
-        // It separates their votes from their signatures of the entry.
+        // It separates their endorsements from their signatures of the entry.
         for node in &nodes {
             node.conditions.send_modify(|it| it.disk_delay = Duration::from_millis(40));
         }
@@ -107,8 +107,9 @@ fn single_restored_group_waits_for_no_upload_beside_a_restarted_group() {
     check_missed_first_entry(&[GroupId::B]);
 }
 
-/// The consortium starts after its first close. Group c stops when all groups have voted on the second
-/// epoch, and before the first has failed. The nodes of `restarted_groups` restart when it returns.
+/// The consortium starts after its first close. Group c stops when all groups have endorsed an
+/// outcome of the second epoch, and before the first has failed. The nodes of `restarted_groups`
+/// restart when it returns.
 fn check_stop_between_first_two_epochs(restarted_groups: &[GroupId]) {
     for seed in 0..3 {
         run_simulation(seed, async |world| {
@@ -119,7 +120,10 @@ fn check_stop_between_first_two_epochs(restarted_groups: &[GroupId]) {
             sleep(Duration::from_secs(6)).await;
             let state = cluster.find_node(&cluster.nodes.c[0]).unwrap().get_state();
             assert_eq!(state.get_head().next_epoch, FIRST_EPOCH, "seed={seed}");
-            assert!(state.get_open_epochs()[&(FIRST_EPOCH + 1)].vote.is_some(), "seed={seed}");
+            assert!(
+                state.get_open_epochs()[&(FIRST_EPOCH + 1)].endorsement.is_some(),
+                "seed={seed}"
+            );
             cluster.nodes.c.iter().for_each(|node| node.kill_process());
             sleep(Duration::from_secs(5)).await;
             let status = restart_with_group_c(&cluster, restarted_groups, seed).await;

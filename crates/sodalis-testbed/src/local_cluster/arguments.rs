@@ -29,7 +29,7 @@ pub struct ClusterArguments {
     #[arg(long, value_name = "N", default_value_t = 3,
           value_parser = RangedU64ValueParser::<usize>::from(3..=MAX_NODES_PER_GROUP))]
     pub nodes_per_group: usize,
-    /// Nodes of each group that vote in its consensus: 3 or 5.
+    /// Nodes of each group that take part in its elections: 3 or 5.
     #[arg(long, value_name = "N", default_value_t = 3)]
     pub voters_per_group: usize,
     /// Collectors of each member. The first is embedded in the gateway.

@@ -20,13 +20,13 @@ enum Action {
     Init,
     /// List the group's nodes
     List,
-    /// Make these running nodes the voters; all others go on without voting
+    /// Make these running nodes the voters; all others go on without taking part in elections
     SetVoters {
         /// The names of all future voters
         #[arg(required = true)]
         names: Vec<Name>,
     },
-    /// Remove a stopped node that does not vote
+    /// Remove a stopped node that does not take part in elections
     Remove {
         /// The node's name
         name: Name,

@@ -16,7 +16,7 @@ const FAILING_EPOCHS: &str = include_str!("../../../../docs/runbooks/failing-epo
 const ABSENT_MEMBER: &str = include_str!("../../../../docs/runbooks/absent-member.md");
 const WRONG_BLOCK: &str = include_str!("../../../../docs/runbooks/wrongly-blocked-address.md");
 const ADDRESS: &str = "11.0.3.7";
-/// With the default vote deadline, epochs fail 20 s after a group has stopped.
+/// With the default endorsement deadline, epochs fail 20 s after a group has stopped.
 const SETTINGS: &str = "
 timing = { epoch_seconds = 1, upload_offset_ms = 600, seal_deadline_ms = 1800, max_seal_deadline_ms = 2300 }
 detection.scan_window_seconds = 1

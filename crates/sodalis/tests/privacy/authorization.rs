@@ -164,7 +164,7 @@ fn a_group_fetches_only_its_own_components_of_a_committed_manifest() {
     let (epoch, submissions) = (stepped.epoch, stepped.submit_honest_reports());
     let excluded = stepped.get_extra_member().create_submission(epoch, &[]);
     stepped.upload_to_groups(&excluded, &[GroupId::A]);
-    group.withhold_vote(epoch);
+    group.withhold_endorsement(epoch);
     let fetch_component =
         async |peer: &Peer, shard, submission: &Submission| -> Result<Vec<Bytes>, CallError> {
             let request =

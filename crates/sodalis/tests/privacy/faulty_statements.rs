@@ -1,4 +1,4 @@
-//! Group c alters its seal, manifest, vote and signature.
+//! Group c alters its seal, manifest, endorsement and signature.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,8 +13,8 @@ use sodalis_protocol::GroupId::{A, B, C};
 use sodalis_protocol::agreement::{Instance, Prepare, Subject, Value, ViewStatement};
 use sodalis_protocol::epoch::{EpochStatements, StatementSet};
 use sodalis_protocol::ledger::{
-    AbortReason, Contributors, Decision, Entry, EntryApproval, Manifest, Outcome, Status,
-    UnsignedEntry, Vote,
+    AbortReason, Contributors, Decision, Endorsement, Entry, EntryApproval, Manifest, Outcome,
+    Status, UnsignedEntry,
 };
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::submission::Verdict;
@@ -155,7 +155,7 @@ fn different_manifests_are_never_evaluated() {
 }
 
 #[test]
-fn an_altered_vote_yields_one_entry_at_every_node() {
+fn an_altered_endorsement_yields_one_entry_at_every_node() {
     let (mut stepped, group) = start_with_faulty_group();
     let other_commit = Decision::Commit(Digest::default());
     for (decision, recipients, reason) in [
@@ -179,7 +179,8 @@ fn an_altered_vote_yields_one_entry_at_every_node() {
                 });
                 *input = signer.sign_statement(ViewStatement { phase, ..input.statement });
                 let approval = EntryApproval { epoch, group: C, entry_hash };
-                statements.vote = Some(signer.sign_statement(Vote { epoch, group: C, decision }));
+                statements.endorsement =
+                    Some(signer.sign_statement(Endorsement { epoch, group: C, decision }));
                 statements.approval = Some(signer.sign_statement(approval));
             }
         });
@@ -187,7 +188,7 @@ fn an_altered_vote_yields_one_entry_at_every_node() {
 
         let result = stepped.finish_epoch();
 
-        // Both outcomes are valid once groups a and b have voted for the result.
+        // Both outcomes are valid once groups a and b have endorsed the result.
         if result.status == Status::Published {
             assert_published(&result, &submissions, &[]);
         } else {
@@ -207,8 +208,9 @@ fn an_altered_vote_yields_one_entry_at_every_node() {
 fn a_statement_without_a_valid_signature_is_refused() {
     let (mut stepped, group) = start_with_faulty_group();
     let (epoch, signer) = (stepped.epoch, &group.signer);
-    let vote = Vote { epoch, group: C, decision: Decision::Abort(AbortReason::Timeout) };
-    let signature = signer.sign_statement(vote).signature;
+    let endorsement =
+        Endorsement { epoch, group: C, decision: Decision::Abort(AbortReason::Timeout) };
+    let signature = signer.sign_statement(endorsement).signature;
     let instance = Instance { epoch, subject: Subject::Manifest };
     let seal = ViewStatement {
         instance,
@@ -217,14 +219,17 @@ fn a_statement_without_a_valid_signature_is_refused() {
         phase: Prepare(Value::Manifest(Digest::default())),
     };
     let approval = EntryApproval { epoch, group: C, entry_hash: Digest::default() };
-    let other_vote = Vote { decision: Decision::Commit(Digest::default()), ..vote };
+    let other_endorsement =
+        Endorsement { decision: Decision::Commit(Digest::default()), ..endorsement };
     let mut forgeries: [EpochStatements; 5] = Default::default();
     forgeries[0].manifest.input = Some(Signed { statement: seal, signature });
-    forgeries[1].vote = Some(Signed { statement: other_vote, signature });
+    forgeries[1].endorsement = Some(Signed { statement: other_endorsement, signature });
     forgeries[2].approval = Some(Signed { statement: approval, signature });
-    forgeries[3].failure_votes = vec![Signed { statement: Vote { group: A, ..vote }, signature }];
-    // A valid vote, replayed from another epoch.
-    forgeries[4].vote = Some(signer.sign_statement(Vote { epoch: epoch + 1, ..vote }));
+    forgeries[3].failure_endorsements =
+        vec![Signed { statement: Endorsement { group: A, ..endorsement }, signature }];
+    // A valid endorsement, replayed from another epoch.
+    forgeries[4].endorsement =
+        Some(signer.sign_statement(Endorsement { epoch: epoch + 1, ..endorsement }));
 
     let own_node = &stepped.list_peers(C)[0];
     let fetch_roster = || {
@@ -294,7 +299,7 @@ fn a_valid_entry_that_omits_an_acknowledged_submission_raises_an_alarm() {
     };
     let entry = wait_until("an acknowledged submission is omitted", || {
         let epoch = cluster.get_current_epoch() + 2;
-        group.withhold_vote(epoch);
+        group.withhold_endorsement(epoch);
         let is_in_time = cluster.get_current_epoch() <= epoch;
         let previous_hash = cluster.wait_for_result(epoch.get_previous()?).hash;
         let state = wait_until("m01 has an answer or has skipped the epoch", || {

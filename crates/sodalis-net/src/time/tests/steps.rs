@@ -101,7 +101,7 @@ async fn node_that_starts_with_a_disputed_time_waits() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_groups_that_return_from_an_outage_wait_for_its_length_less_the_vote_deadline() {
+async fn two_groups_that_return_from_an_outage_wait_for_its_length_less_the_endorsement_deadline() {
     for third in [None, Some(-301_000)] {
         let mut fixture = Fixture::start_after_outage(Node, 900).await;
         assert_eq!(fixture.run_clocks(0, [Some(0), Some(0), third], 879).await, None);

@@ -8,7 +8,7 @@ use sodalis_protocol::agreement::{
     Value, View, ViewChange, ViewStatement, get_view_leader,
 };
 use sodalis_protocol::epoch::EpochStatements;
-use sodalis_protocol::ledger::{AbortReason, Decision, EntryApproval, Vote};
+use sodalis_protocol::ledger::{AbortReason, Decision, Endorsement, EntryApproval};
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Signed};
 
 use super::Weakening;
@@ -31,8 +31,8 @@ pub enum FaultyMessage {
     },
 }
 
-pub fn create_abort_vote(epoch: Epoch, group: GroupId) -> Signed<Vote> {
-    forge_signature(Vote { epoch, group, decision: Decision::Abort(AbortReason::Timeout) })
+pub fn create_abort_endorsement(epoch: Epoch, group: GroupId) -> Signed<Endorsement> {
+    forge_signature(Endorsement { epoch, group, decision: Decision::Abort(AbortReason::Timeout) })
 }
 
 /// Returns the contents of one statement, and of two from distinct groups. With the faulty group's own,
@@ -134,10 +134,16 @@ impl ProtocolModel {
         }
         let approval = (open.unsigned_entry.as_ref())
             .map(|entry| forge_signature(EntryApproval { epoch, group, entry_hash: entry.hash }));
-        let vote = (value.replace_version(None) == Value::Failure)
-            .then(|| create_abort_vote(epoch, group));
+        let endorsement = (value.replace_version(None) == Value::Failure)
+            .then(|| create_abort_endorsement(epoch, group));
         let versions = self.versions.by_fingerprint.clone();
-        EpochStatements { outcome: own, versions, vote, approval, ..EpochStatements::default() }
+        EpochStatements {
+            outcome: own,
+            versions,
+            endorsement,
+            approval,
+            ..EpochStatements::default()
+        }
     }
 }
 

@@ -5,14 +5,16 @@ use std::sync::{Arc, Mutex};
 
 use sodalis_protocol::acceptance::AcceptanceCertificate;
 use sodalis_protocol::agreement::{AgreementRecord, Instance, Subject, Value, View};
-use sodalis_protocol::epoch::{GroupState, LocalVote, Planner, Record, StatementStore, ViewTimers};
+use sodalis_protocol::epoch::{
+    GroupState, LocalEndorsement, Planner, Record, StatementStore, ViewTimers,
+};
 use sodalis_protocol::ledger::{AbortReason, Manifest};
 use sodalis_protocol::restart::FenceRecord;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Digest, Epoch, Gap, GroupId, GroupSet};
 use stateright::{Model, Property};
 
-use super::faulty_group::{FaultyMessage, create_abort_vote};
+use super::faulty_group::{FaultyMessage, create_abort_endorsement};
 use super::group::{HonestGroup, compute_fingerprint};
 use super::transcript::{Content, Transcript};
 use super::versions::Versions;
@@ -251,15 +253,19 @@ impl ProtocolModel {
             return;
         }
         if instance.subject == Subject::Outcome
-            && open.vote.is_none()
+            && open.endorsement.is_none()
             && agreement.decision.is_none()
         {
             let result =
-                open.manifest.as_ref().map(|_| LocalVote::Publish { body_hash: BODY_HASH });
+                open.manifest.as_ref().map(|_| LocalEndorsement::Publish { body_hash: BODY_HASH });
             let abort =
-                self.scenario.has_timeouts.then_some(LocalVote::Abort(AbortReason::Timeout));
-            let votes = result.into_iter().chain(abort);
-            steps.extend(votes.map(|vote| Step::Commit(id, Record::Vote { epoch, vote })));
+                self.scenario.has_timeouts.then_some(LocalEndorsement::Abort(AbortReason::Timeout));
+            let endorsements = result.into_iter().chain(abort);
+            steps.extend(
+                endorsements.map(|endorsement| {
+                    Step::Commit(id, Record::Endorsement { epoch, endorsement })
+                }),
+            );
         }
         let mut add_plan = |honest_senders, faulty_message, has_timer_expired| {
             steps.push(Step::Plan(
@@ -342,9 +348,10 @@ impl ProtocolModel {
                 {
                     return group.clone();
                 }
-                // The faulty group can show its abort to anyone, so the choice of votes adds nothing.
-                (Record::AddFailureVotes { epoch, votes }, Some(faulty_group)) => {
-                    *votes = vec![create_abort_vote(*epoch, faulty_group)];
+                // The faulty group can show its abort to anyone, so the choice of endorsements adds
+                // nothing.
+                (Record::AddFailureEndorsements { epoch, endorsements }, Some(faulty_group)) => {
+                    *endorsements = vec![create_abort_endorsement(*epoch, faulty_group)];
                 }
                 _ => {}
             }

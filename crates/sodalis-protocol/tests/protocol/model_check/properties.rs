@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sodalis_protocol::agreement::{Instance, Subject, Value};
-use sodalis_protocol::epoch::{LocalVote, Planner, Record, StatementStore, ViewTimers};
+use sodalis_protocol::epoch::{LocalEndorsement, Planner, Record, StatementStore, ViewTimers};
 use sodalis_protocol::ledger::{Manifest, Outcome, UnsignedEntry};
 use sodalis_protocol::{Digest, Epoch, GroupSet};
 use stateright::Property;
@@ -187,13 +187,14 @@ impl ProtocolModel {
                 timers.insert(id, plan.view_timers);
                 let bodies = (plan.missing_bodies.into_keys())
                     .map(|(epoch, body_hash)| Record::StoreBody { epoch, body_hash });
-                let vote = LocalVote::Publish { body_hash: BODY_HASH };
-                let votes = self.list_epochs().map(|epoch| Record::Vote { epoch, vote });
+                let endorsement = LocalEndorsement::Publish { body_hash: BODY_HASH };
+                let endorsements =
+                    self.list_epochs().map(|epoch| Record::Endorsement { epoch, endorsement });
                 let entries =
                     (senders.values().flat_map(|it| it.state.get_final_epochs().values()))
                         .map(|it| Record::Adopt(it.entry.clone()));
                 let state = group.apply_records(
-                    plan.records.into_iter().chain(bodies).chain(votes).chain(entries),
+                    plan.records.into_iter().chain(bodies).chain(endorsements).chain(entries),
                 );
                 let history = self.versions.get_history(&state);
                 *group = HonestGroup::sign_state(id, state, &store, &history);

@@ -63,7 +63,7 @@ impl Transcript {
         GroupSet::from_iter(equal.map(|other| other.group)).len()
     }
 
-    /// Returns the seals or the votes.
+    /// Returns the seals or the endorsements.
     pub fn list_inputs(&self, instance: Instance) -> Vec<(GroupId, Value)> {
         let find_input = |signed: &SignedContent| match signed.content {
             Content::Prepare(value) if signed.view == 0 => Some((signed.group, value)),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sodalis_protocol::GroupId::{A, B, C, D};
 use sodalis_protocol::epoch::Record;
-use sodalis_protocol::ledger::{Entry, Vote};
+use sodalis_protocol::ledger::{Endorsement, Entry};
 use sodalis_protocol::{Epoch, GroupSet, Signed};
 
 use super::group::compute_fingerprint;
@@ -19,7 +19,7 @@ struct Walk {
     groups: Vec<Group>,
     unix_millis: u64,
     entries: BTreeMap<Epoch, Entry>,
-    votes: HashSet<Signed<Vote>>,
+    endorsements: HashSet<Signed<Endorsement>>,
 }
 
 fn is_active(group: &Group) -> bool {
@@ -33,7 +33,7 @@ impl Walk {
         let sets = self.groups.iter().map(|it| is_active(it).then(|| (it.id, it.sign_state())));
         let sets = Vec::from_iter(sets);
         let statements = sets.iter().flatten().flat_map(|(_, set)| set.epochs.values());
-        self.votes.extend(statements.filter_map(|it| it.vote.clone()));
+        self.endorsements.extend(statements.filter_map(|it| it.endorsement.clone()));
         for (group, own) in self.groups.iter_mut().zip(&sets) {
             if let Some((id, own_set)) = own {
                 group.store.insert_own_statement_set(*id, own_set);
@@ -78,7 +78,8 @@ fn check_window_walk(seed: u64) -> GroupSet {
         group.state.apply_record(Record::AddProposal(rivals[index as usize].clone()));
     }
     let unix_millis = groups[0].consortium.get_close_millis(FIRST);
-    let mut walk = Walk { groups, unix_millis, entries: BTreeMap::new(), votes: HashSet::new() };
+    let mut walk =
+        Walk { groups, unix_millis, entries: BTreeMap::new(), endorsements: HashSet::new() };
     let outage_round = draw_number(40);
     for round in 0..50 {
         walk.unix_millis += if round == outage_round { 200_000 } else { draw_number(3_000) };
@@ -98,7 +99,9 @@ fn check_window_walk(seed: u64) -> GroupSet {
     for group in &walk.groups {
         assert_eq!(group.consortium.get_latest(), history.get_latest());
     }
-    walk.votes.iter().for_each(|vote| vote.verify_signature(&history).unwrap());
+    walk.endorsements
+        .iter()
+        .for_each(|endorsement| endorsement.verify_signature(&history).unwrap());
     let mut head = history.get_genesis();
     walk.entries.values().for_each(|entry| head.advance_to_entry(entry, &history).unwrap());
     history.get_groups()

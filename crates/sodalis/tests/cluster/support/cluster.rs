@@ -20,8 +20,8 @@ use super::{
     list_command_lines, send_signal, wait_until,
 };
 
-/// The scan window is one epoch, so that no epoch depends on an earlier one. The vote deadline
-/// keeps a loaded machine from failing an epoch.
+/// The scan window is one epoch, so that no epoch depends on an earlier one. The endorsement
+/// deadline keeps a loaded machine from failing an epoch.
 const SETTINGS: &str = "
 [timing]
 epoch_seconds = 1
@@ -128,7 +128,7 @@ impl TestCluster {
     }
 
     /// Kills the processes `names` while every closed epoch is final. A group that stops after two
-    /// votes for a result stalls a ledger of three groups, instead of failing its epochs.
+    /// endorsements of a result stalls a ledger of three groups, instead of failing its epochs.
     /// The cluster needs the default timing, under which an epoch is final before the next close.
     pub fn kill_between_epochs(&mut self, names: &[&str]) {
         wait_until("the processes have ended before the next close", || {

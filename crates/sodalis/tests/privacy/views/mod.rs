@@ -91,12 +91,12 @@ fn received_bytes_of_all_four_triples_show_only_the_planted_leaks() {
 /// Closes the epoch, and keeps its outcome undecided until every triple has evaluated it.
 fn run_all_triples(stepped: &SteppedCluster, groups: &[ProxiedGroup]) {
     let epoch = stepped.epoch;
-    groups.iter().for_each(|group| group.withhold_vote(epoch));
+    groups.iter().for_each(|group| group.withhold_endorsement(epoch));
     stepped.close_epoch();
     let count_messages =
         |triple| groups.iter().map(|it| it.count_engine_messages(epoch, triple)).sum::<usize>();
     wait_until("every triple has sent as many messages as the first", || {
-        let has_result = groups.iter().all(|group| group.has_voted(epoch));
+        let has_result = groups.iter().all(|group| group.has_endorsed(epoch));
         let triples = stepped.cluster.consortium.get_groups().list_triples();
         (has_result && BTreeSet::from_iter(triples.map(count_messages)).len() == 1).then_some(())
     });

@@ -1,4 +1,4 @@
-//! A group's vote on an epoch's outcome.
+//! A group's endorsement of an epoch's outcome.
 
 use std::fmt;
 
@@ -9,7 +9,7 @@ use crate::{Digest, Epoch, GroupId, Party, Signed, Statement};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// The group had no result at the vote deadline.
+    /// The group had no result at the endorsement deadline.
     Timeout,
     /// A check of the three-party evaluation failed.
     VerificationFailed,
@@ -49,13 +49,13 @@ pub enum Decision {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Vote {
+pub struct Endorsement {
     pub epoch: Epoch,
     pub group: GroupId,
     pub decision: Decision,
 }
 
-impl Statement for Vote {
+impl Statement for Endorsement {
     const CONTEXT: &'static str = "sodalis vote v1";
 
     fn get_epoch(&self) -> Epoch {
@@ -67,15 +67,19 @@ impl Statement for Vote {
     }
 }
 
-/// Returns the smallest subset of one epoch's `votes` that justifies a failed entry: the first
-/// abort, or else the first two different commits.
-pub fn find_failure_votes(votes: &[Signed<Vote>]) -> Option<Vec<Signed<Vote>>> {
-    if let Some(abort) = votes.iter().find(|vote| matches!(vote.decision, Decision::Abort(_))) {
+/// Returns the smallest subset of one epoch's `endorsements` that justifies a failed entry: the
+/// first abort, or else the first two different commits.
+pub fn find_failure_endorsements(
+    endorsements: &[Signed<Endorsement>],
+) -> Option<Vec<Signed<Endorsement>>> {
+    if let Some(abort) =
+        endorsements.iter().find(|endorsement| matches!(endorsement.decision, Decision::Abort(_)))
+    {
         return Some(vec![abort.clone()]);
     }
-    let first = votes.first()?;
-    let other = votes.iter().find(|vote| vote.decision != first.decision)?;
+    let first = endorsements.first()?;
+    let other = endorsements.iter().find(|endorsement| endorsement.decision != first.decision)?;
     let mut pair = vec![first.clone(), other.clone()];
-    pair.sort_by_key(|vote| (vote.group, vote.signature.0));
+    pair.sort_by_key(|endorsement| (endorsement.group, endorsement.signature.0));
     Some(pair)
 }
