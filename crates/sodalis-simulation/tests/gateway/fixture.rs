@@ -21,6 +21,7 @@ use sodalis_protocol::member_api::{
     Announce, GetGroupStatus, GroupStatus, Submit, SubmitResponse, UploadShards, UploadedShard,
     split_attachments,
 };
+use sodalis_protocol::rpc::encode_message;
 use sodalis_protocol::submission::{Receipt, Verdict, compute_share_context};
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Digest, Epoch, Gap, GroupId, GroupSet, Loss, Name, Party, Triple};
@@ -61,6 +62,15 @@ pub struct ReceivedShard {
     pub blobs: Vec<Bytes>,
 }
 
+/// What the size and the recipient of one `UploadShards` request show.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UploadCall {
+    pub node: Name,
+    pub shard_indexes: Vec<usize>,
+    pub body_length: usize,
+    pub attachment_lengths: Vec<usize>,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behavior {
     Answer(Verdict),
@@ -87,12 +97,15 @@ pub struct State {
     pub epoch_to_announce: Option<Epoch>,
     /// The time that the close of an epoch takes. The default is zero.
     pub report_delays: BTreeMap<Epoch, Duration>,
+    /// The number of hosts in each report besides [`get_reported_host`].
+    pub extra_host_count: u16,
     pub losses: BTreeSet<Loss>,
     /// Replaces the gateway's compute runtime.
     pub compute_runtime: Option<Handle>,
     /// The node that its group's roster lists as dead.
     pub dead_node: Option<&'static str>,
     pub shards: Vec<ReceivedShard>,
+    pub upload_calls: Vec<UploadCall>,
     /// One for each header that arrived, with the shards that it commits to.
     pub uploads: Vec<Upload>,
     pub announcements: Vec<(GroupId, Epoch)>,
@@ -147,6 +160,9 @@ impl ReportSource for Fixture {
         sleep(delay).await;
         let mut report = Report::default();
         report.add_host(get_reported_host(epoch), 5, Attributes::default());
+        for [high, low] in (0..self.state.lock().extra_host_count).map(u16::to_be_bytes) {
+            report.add_host([12, high, low, 1].into(), 5, Attributes::default());
+        }
         ClosedEpoch { losses: self.state.lock().losses.clone(), ..report.into() }
     }
 }
@@ -293,6 +309,12 @@ impl Fixture {
         router.add_route_with_attachments(
             &node,
             async |(fixture, machine, group), caller, request: UploadShards, blobs| {
+                fixture.state.lock().upload_calls.push(UploadCall {
+                    node: machine.identity.name.clone(),
+                    shard_indexes: request.shards.iter().map(|shard| shard.index).collect(),
+                    body_length: encode_message(&request).len(),
+                    attachment_lengths: blobs.iter().map(Bytes::len).collect(),
+                });
                 let UploadShards { epoch, shards, .. } = request;
                 let context = compute_share_context(&fixture.keys.consortium, epoch, &caller.name);
                 let holders = vec![machine.identity.name.clone(); shards.len()];

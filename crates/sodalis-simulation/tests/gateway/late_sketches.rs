@@ -8,7 +8,9 @@ use sodalis_protocol::{Consortium, Epoch, Gap, GroupSet, LossCause};
 use sodalis_simulation::world::run_simulation;
 use sodalis_sketch::{Sketch, open_component};
 
-use crate::fixture::{FIRST_EPOCH, Fixture, LATE_SLOT_MILLIS, ON_TIME_MILLIS, get_reported_host};
+use crate::fixture::{
+    FIRST_EPOCH, Fixture, LATE_SLOT_MILLIS, ON_TIME_MILLIS, UploadCall, get_reported_host,
+};
 
 fn reconstruct_sketch(fixture: &Fixture, epoch: Epoch) -> Sketch {
     let layout = fixture.keys.consortium.get_configuration(epoch).create_layout(epoch);
@@ -142,6 +144,44 @@ fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
         }
         fixture.assert_uploaded_at(FIRST_EPOCH + 1, LATE_SLOT_MILLIS);
     });
+}
+
+/// Returns the sorted calls of the first epoch that arrive before the late slot, and the later ones.
+fn list_upload_calls(extra_host_count: u16, report_delay_millis: u64) -> [Vec<UploadCall>; 2] {
+    let mut calls = [Vec::new(), Vec::new()];
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |fixture| {
+            let mut state = fixture.state.lock();
+            state.extra_host_count = extra_host_count;
+            state.report_delays.insert(FIRST_EPOCH, Duration::from_millis(report_delay_millis));
+        });
+        for (calls, end_millis) in calls.iter_mut().zip([1000, 3000]) {
+            fixture.sleep_until(FIRST_EPOCH, end_millis).await;
+            calls.append(&mut fixture.state.lock().upload_calls);
+            calls.sort();
+        }
+    });
+    calls
+}
+
+/// The simulated timer is never delayed, so the slots alone decide which shards share a call.
+#[test]
+fn upload_calls_have_the_same_shards_and_lengths_whatever_the_traffic() {
+    let [on_time_calls, _] = list_upload_calls(0, 0);
+    let [_, late_calls] = list_upload_calls(0, 155);
+    assert!(late_calls.iter().any(|call| call.shard_indexes.len() > 1), "{late_calls:?}");
+    assert!(on_time_calls.len() > late_calls.len(), "{on_time_calls:?}");
+    for extra_host_count in [0, 50, 5000] {
+        // A report that misses the first slot leads to filler, and then to the late slot.
+        for (delay_millis, is_late) in [(0, false), (145, false), (170, true), (1140, true)] {
+            let expected_late_calls = if is_late { late_calls.clone() } else { Vec::new() };
+            assert_eq!(
+                list_upload_calls(extra_host_count, delay_millis),
+                [on_time_calls.clone(), expected_late_calls],
+                "extra_host_count={extra_host_count}, delay_millis={delay_millis}"
+            );
+        }
+    }
 }
 
 #[test]

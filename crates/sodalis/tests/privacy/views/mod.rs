@@ -16,7 +16,9 @@ use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_submitter::Submission;
 
 use self::leaks::{SeedLeak, create_leaking_submission};
-use self::recording::{ReceivedView, add_changes, measure_disks, measure_monitoring};
+use self::recording::{
+    ReceivedView, UploadBaseline, add_changes, measure_disks, measure_monitoring,
+};
 use self::statistics::{EPOCHS_PER_INPUT, find_separating_features};
 use crate::fixtures::{
     ProxiedGroup, RELEASED_HOSTS, ReceivedMessage, SteppedCluster, assert_published,
@@ -174,6 +176,8 @@ fn gateways_upload_the_same_sizes_and_never_early_whatever_their_traffic() {
     let mut cluster = TestCluster::start_processes("");
     let group = ProxiedGroup::replace_processes(&mut cluster, GroupId::C);
     let mut sizes = BTreeMap::<_, BTreeSet<_>>::new();
+    // The idle members' requests come first, so they are the baseline of the busy members'.
+    let mut baseline = UploadBaseline::default();
     for source_count in [0, 50] {
         let create_records = |(index, name)| {
             let sources = (0..source_count).map(|number| format!("11.1.{number}.9"));
@@ -191,11 +195,11 @@ fn gateways_upload_the_same_sizes_and_never_early_whatever_their_traffic() {
 
         let mut delays = BTreeMap::<(Epoch, _), i64>::new();
         for received in group.take_received_messages() {
+            baseline.assert_request_length(&received);
             for (epoch, shard, blobs) in received.list_shards() {
                 let lengths: Vec<_> = blobs.iter().map(|blob| blob.len()).collect();
-                let head_length = sodalis_protocol::rpc::encode_value(&shard).len();
                 let key = (received.sender.clone(), shard.index);
-                sizes.entry(key).or_default().insert((head_length, lengths));
+                sizes.entry(key).or_default().insert(lengths);
                 let close_millis = cluster.consortium.get_close_millis(epoch);
                 let delay = received.unix_millis as i64 - close_millis as i64;
                 delays.entry((epoch, received.sender.clone())).or_insert(delay);

@@ -5,12 +5,47 @@ use std::fs;
 
 use bytes::Bytes;
 use sodalis_mpc::MessageKind;
+use sodalis_protocol::member_api::{UploadShards, UploadedShard};
+use sodalis_protocol::rpc::encode_message;
 use sodalis_protocol::{Digest, Epoch, GroupSet, Party};
 use sodalis_sketch::{Layout, open_component};
 
 use super::statistics::{Features, RandomnessTest};
 use crate::fixtures::{ReceivedMessage, SEED_RANGE, list_files, list_node_names};
 use crate::support::{TestCluster, wait_until};
+
+/// The first upload request of each sender, and the first description of each of its shards.
+///
+/// Timer delays and retries change which shards share a call, so these tests assume no grouping. The
+/// simulation's `upload_calls_have_the_same_shards_and_lengths_whatever_the_traffic` compares it.
+#[derive(Default)]
+pub struct UploadBaseline {
+    /// By sender and whether the call is relayed. Load can cause a relay, which is shorter because its
+    /// `roster_generation` is 0.
+    requests: BTreeMap<(Party, bool), UploadShards>,
+    shards: BTreeMap<(Party, usize), UploadedShard>,
+}
+
+impl UploadBaseline {
+    /// Asserts that the body of `received`, if it is an upload, has the length that its sender's first
+    /// upload would have had with the same shard indexes.
+    pub fn assert_request_length(&mut self, received: &ReceivedMessage) {
+        let Some(request) = received.decode_request::<UploadShards>() else { return };
+        let sender = &received.sender;
+        let indexes = Vec::from_iter(request.shards.iter().map(|shard| shard.index));
+        let get_first_shard = |shard: &UploadedShard| {
+            self.shards.entry((sender.clone(), shard.index)).or_insert(shard.clone()).clone()
+        };
+        let shards = request.shards.iter().map(get_first_shard).collect();
+        let key = (sender.clone(), request.roster_generation == 0);
+        let first_request = self.requests.entry(key).or_insert(request).clone();
+        assert_eq!(
+            received.message.body.len(),
+            encode_message(&UploadShards { shards, ..first_request }).len(),
+            "request length differs from the baseline: sender={sender}, shards={indexes:?}"
+        );
+    }
+}
 
 /// The attachments that one group has received. They carry all that depends on a secret.
 #[derive(Default)]
@@ -21,6 +56,7 @@ pub struct ReceivedView {
     tests: BTreeMap<(Party, String), RandomnessTest>,
     /// A sender may repeat a request.
     request_ids: BTreeSet<(Party, Digest)>,
+    upload_baseline: UploadBaseline,
 }
 
 impl ReceivedView {
@@ -45,6 +81,7 @@ impl ReceivedView {
             if !deliveries.is_empty() {
                 continue;
             }
+            self.upload_baseline.assert_request_length(received);
             let shards = received.list_shards();
             // The gateway of m01 uploads late, at times that follow the wall clock.
             for (_, shard, blobs) in
