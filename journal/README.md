@@ -145,6 +145,7 @@ An entry describes the product as it was when the entry was written, so a later 
 
 - [Latency on separate machines](latency.md)
 - [The streamed design on separate machines](cluster-runs.md)
+- [The figures of 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)
 - [The runs behind the figures of 0.2.0](final-runs.md)
 - [Measurements on an idle machine](idle-measurements.md)
 - [0.2.0 against earlier versions on one machine](one-machine-comparison.md)
