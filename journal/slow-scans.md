@@ -69,3 +69,9 @@ The reader also looks for a source whose band is the same at all other turns. It
 turns. So these are lower bounds, and a reader with weeks of results will do better. No window of a day was modelled.
 
 The window also finds 86% of the modelled scanners that visit the members in turn, within an hour.
+
+## The hard limit is public (open)
+
+A review found that only the limit for new hosts is secret. Known hosts are refused at the exact budget, so a prober can admit 1.2M hosts below the secret limit, grow them until one is
+no longer released, and subtract its own bytes. Two fixes were considered, and neither has been tried. A hard limit that lies an eighth of the budget above the secret one has the same wide noise, but falls
+below the window's size in many epochs of a flood, which keeps new scanners out. One that is drawn from the last eighth has little noise, and shrinks the reserve.
