@@ -28,3 +28,9 @@ An independent model that wrote none of these changes judged them.
 The old set-up of the large ledger also showed a delay beyond P8: after an outage, two groups with few gateways
 [fail no epoch](bugs/late-third-group-fails-future-epochs.md) until the third returns. They cannot tell that from clocks that are ahead.
 `two_groups_and_one_gateway_fail_the_epochs_of_an_outage` shows it, and is expected to fail.
+
+## The checker's final read raced with its poller
+
+One run reported that two submissions of the last epoch went from `acknowledged` to `pending`. The history had, in this order, `acknowledged` at 3,077 ms, `pending` at 2,901 ms and `acknowledged` at 3,077 ms.
+The final read had recorded the first. The poller, which was still in its last step, then recorded its earlier answer, as it does before each change. So the gateways were right, and the recording was out of order.
+The final read now waits for that step, and no poll follows it. No rule, limit or seed changed. The race has no test of its own.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io::BufRead;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub struct Observer {
     client: HttpClient,
     last_streamed_epoch: AtomicU64,
     is_finished: AtomicBool,
+    /// Locked during each poll and the final read, so that the answers are recorded in their order.
+    answers: Mutex<BTreeMap<u64, PolledAnswer>>,
 }
 
 impl Observer {
@@ -41,11 +43,11 @@ impl Observer {
             client: HttpClient::new(gateway),
             last_streamed_epoch: AtomicU64::new(agent.first_epoch - 1),
             is_finished: AtomicBool::new(false),
+            answers: Mutex::default(),
             agent,
         });
         observer.spawn_loop(Self::follow_stream);
-        let mut answers = BTreeMap::new();
-        observer.spawn_loop(move |observer| observer.poll_submissions(&mut answers));
+        observer.spawn_loop(Self::poll_submissions);
         observer
     }
 
@@ -66,6 +68,7 @@ impl Observer {
                 self.record_result(Endpoint::List, &line)?;
             }
         }
+        let _answers = self.answers.lock().expect("no poll has panicked");
         for epoch in self.agent.first_epoch..=last_epoch {
             if let Some(submission) = self.fetch_submission(epoch)? {
                 self.record_submission(submission)?;
@@ -133,7 +136,11 @@ impl Observer {
 
     /// Records each change of the submissions of closed epochs, until their results arrive.
     /// The last answer in each state is recorded too, as the evidence of what a disk copy lacked.
-    fn poll_submissions(&self, answers: &mut BTreeMap<u64, PolledAnswer>) -> Result<()> {
+    fn poll_submissions(&self) -> Result<()> {
+        let mut answers = self.answers.lock().expect("the final read has not panicked");
+        if self.is_finished.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         let time_ms = self.agent.recorder.get_time_ms();
         let epoch_ms = self.agent.workload.epoch_ms;
         let last_streamed_epoch = self.last_streamed_epoch.load(Ordering::Relaxed);
