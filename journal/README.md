@@ -106,6 +106,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Events and address history](events-and-history.md)
 - [One store for a gateway's views](gateway-store.md)
 - [A gateway's memory](gateway-memory.md)
+- [An idle gateway's CPU time](idle-gateway.md)
 - [API clients and the submission](api-limits.md)
 - [Speed of `verify` and the HTTP API](interface-speed.md)
 - [Own floods and their receivers](own-floods-and-receivers.md)
@@ -138,6 +139,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Review of the streamed protocol](protocol-review.md)
 - [Do the marks and calls of 0.3.0 depend on traffic?](traffic-dependence-review.md)
 - [Do the last fixes of 0.3.0 depend on traffic?](traffic-dependence-final-review.md)
+- [Review of 0.4.0: privacy, and the evaluation with four groups](review-of-0.4.0.md)
 - [Leads on availability](availability-leads.md)
 - [Review of fault tests that changed after they failed](changed-fault-tests.md)
 
@@ -151,6 +153,10 @@ An entry describes the product as it was when the entry was written, so a later 
 - [0.2.0 against earlier versions on one machine](one-machine-comparison.md)
 - [Detection of 0.3.0 against 0.2.0](detection-against-0.2.0.md)
 - [Four groups in the configuration, and on real processes](four-group-check.md)
+- [Three groups, the soak test and the planted bugs of 0.4.0](three-group-check.md)
+- [Fuzzing the wire and stored formats of 0.4.0](fuzzing-formats.md)
+- [The reproductions and the extended tests on 0.4.0](regression-check.md)
+- [The promises of 0.4.0, checked with four groups](promise-check.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
 - [Bugs that fault tests found](fault-bugs.md)
 - [Failures in the simulation's sweeps](seed-failures.md)

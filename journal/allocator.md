@@ -35,3 +35,26 @@ So jemalloc costs about 7% of both. Memory decided it. The chosen options still 
 We assumed that a page which every epoch reuses never decays. It does: jemalloc samples only the number of free pages, so it cannot tell them from pages that lay idle.
 With a decay of 60 s, an idle gateway's compute threads took 64 to 98 ms an epoch, nearly all in the kernel, which zeroed the heap reserve again. With no decay they took 6 ms.
 The decay is now 15 minutes, so that memory still returns after an outbreak.
+
+## Growth under pauses
+
+With that decay, pauses raised the nodes' resident memory by a third, and one run suggested a leak. To tell the two apart, the groups of one cluster got different
+options, and the same node of each group was paused for 0.3 to 5 s after almost every close. It had 6 members and epochs of 4 s, and shared four cores with a compiler.
+Each figure is the sum of a group's three nodes in MiB, from samples every 100 ms in periods of 30 s. This is one run of `ec810099`.
+
+| Options | Figure | Before the pauses | Minute 1 of them | 2 | 3 | 4 |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| Purging at once, and no huge pages | Least | 164 | 154 | 144 | 154 | 162 |
+| | Most | 338 | 489 | 504 | 539 | 403 |
+| The product's | Most | 471 | 668 | 782 | 784 | 822 |
+| The same with `lg_extent_max_active_fit:63` | Most | 395 | 662 | 648 | 687 | 696 |
+
+So nothing leaks: between two epochs a node holds as much as before. What rises is the peak. A node evaluates the shards of a paused one, and may hold two epochs
+at once. The supervisor bounds both. jemalloc then keeps that peak, and about half as much again, until it decays.
+
+| Option | Verdict |
+| --- | --- |
+| `lg_extent_max_active_fit:63`, so that small requests may split large free blocks | Its group grew by the same factor. The lower start may come from that group's shards. Not adopted. |
+| A shorter decay for nodes | It would release the peak sooner, and every fault would then write new pages while it is late already. Not measured. |
+| Writing the peak's pages at the start | The curve would be flat only because it started at its end. |
+| **Keeping the peak** | Chosen. [The soak test](three-group-check.md#the-soak-test) shows where it levels off. |

@@ -69,6 +69,11 @@ A seed of the scenario `shared-cores` then lost two members by 0.2 s. Two groups
 
 On separate machines, over half of 400 gateways uploaded to the spare without a fault, because the primaries' backlogs differed by over 0.5 s. That delay now grows to 1.2 s. A large consortium's durable copies, which added 300 MB of writes to an overloaded evaluation, now wait while the evaluation advances. Neither effect was measured by itself.
 
+## A group that returns
+
+A gateway kept sending the shards of every open epoch to a group that refused connections. When the group returned, its nodes received them while they were catching up, refused them, and got them again.
+With three open epochs, a test of wrong clocks reached 402% of a healthy epoch's bytes, against a limit of 400%. After three failed polls, a shard whose connection fails now waits for a successful poll.
+
 ## What gave way above 1,000 members
 
 | Constant | Change |

@@ -247,3 +247,41 @@ One run of `collector_benchmark` with single IPFIX datagrams at 3M records a sec
 | --- | ---: | ---: | ---: |
 | Typical | 9.7 | 12.2 | 4.3 |
 | Spoofed flood | 4.9 | 10.2 | 4.6 |
+
+## Release 0.4.0 against 0.3.0
+
+Commit 22500c49 and release 0.3.0 alternated three times, with seeds 12201 to 12203. Each run sent single IPFIX datagrams at 3M records a second, for 4 epochs; those to nfcapd and to the bare socket had 1. The
+receiver had two CPUs and the senders a third, on an AMD EPYC whose other 29 CPUs were saturated. `net.core.rmem_max` stayed at 4 MiB. Each release used its own generator and allocator: the benchmark now has
+jemalloc with the product's options. No record was lost.
+
+| M records per CPU-second | 0.3.0 | 0.4.0 | Target | nfcapd |
+| --- | --- | --- | ---: | --- |
+| Typical, with detection | 13.0, 12.5, 13.1 | 11.3, 11.0, 11.2 | 14 | 4.1, 4.0, 4.2 |
+| Typical, the listener alone | 16.6, 15.9, 16.5 | 14.7, 14.3, 14.4 | | |
+| Spoofed flood, with detection | 5.7, 5.9, 5.9 | 5.7, 6.0, 6.0 | 7 | 4.2, 4.2, 4.1 |
+| Spoofed flood, the listener alone | 11.8, 12.0, 12.0 | 11.3, 11.5, 11.4 | | |
+| Longest close in ms, typical | 36, 30, 34 | 14, 19, 13 | | |
+| The same in the flood | 36, 38, 33 | 76, 70, 78 | | |
+
+**Both targets are missed.** Typical traffic is 13% slower than in 0.3.0, and the flood is level, with a close that takes twice as long. The 9.7 and 4.9 above are of a single run with another allocator, so the
+difference is no measured gain.
+
+The roofline is the receive loop with every datagram rejected: 27.8, 27.3 and 26.8M, or 37 ns a record.
+
+| ns for each record | Receive loop | Rest of the listener | Detection | Total | Budget |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Typical | 37 | 32 | 20 | 89 | 71 |
+| Spoofed flood | 37 | 51 | 81 | 169 | 143 |
+
+For typical traffic, the bottleneck is the kernel's copy of single datagrams, and after it a flat profile: no function has over 7%. The listener accounts for 8 of the 11 ns that were lost since 0.3.0. In the
+flood it is the detector's rows, of which each is written, counted and dropped again. These are the largest parts of a profile of two epochs, as a share of the receiver:
+
+| Part | Typical | Flood | Cause, and why it stays |
+| --- | ---: | ---: | --- |
+| Shrinking the flood rows | | 13% | Two fifths of it are waits for the counters of hosts and sources. Dropping single samples on arrival would lose the first sample of every light reflector. |
+| Converting and appending those rows | 1% | 10% | |
+| First writes to new pages | 3% | 8% | A longer run should have fewer. |
+| Looking for flows that two exporters report | 8% | 4% | A cache miss for each inspected record. After an exporter's first million records only one datagram in 31 is inspected, so reading the slots ahead would gain about 2%. |
+
+None of these was changed, because even their whole cost would not close the typical gap, and the time went into wrong answers and leaks. The [baselines of light senders](flood-detector.md#baselines-of-light-senders) are
+included in all these figures, and were not timed by themselves. The cliff of `login-syn` remains as measured above.

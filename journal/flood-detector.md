@@ -99,3 +99,47 @@ name servers leave as many. The rule must tell them apart by their history, and 
 - Ignoring the history when few senders of a surge have one does not help. The prober makes a flood of six senders, of which the named host is one.
 - Sparing a secret sixteenth of all senders lowers 100% to 97%. It costs 18% of the releases at three members, and makes every flood look like a crowd.
 - 10 samples for a reflector, as in 0.3.0, release 0.5% of the reflectors of the recorded attack.
+- Ignoring the history of a sender with under 10 samples closes the first leak. It also gave votes to 82 of 100 ordinary servers whose answers rose slowly, and to the steady neighbours of an attacker.
+- Ignoring outbound requests closes the second. Of 148 modelled surges at 1 in 1,000 with outbound records, 4 then released innocent sources, where none does now: 7, 75, 378 and 551 /24s.
+
+The reason is general. A member's own server leaves the same records as a prober that forges it, and so does a light reflector. Only the earlier records differ, and a right answer must depend on them. So P7 and
+the promise to list no innocent source conflict here. We kept the second, because a wrong listing harms a third party in every such surge, while the leak takes a flood that raises an alert, and shows one bit
+about a host that the prober must name. `contact_probers.rs` has both leaks as expected failures.
+
+The same holds for the two rules without noise that the [review](review-of-0.4.0.md) measured. A factor on the doubts that innocent senders cast can be calibrated with forged innocents. A secret number of
+added ones would hide their count, but each would also spare 32 real reflectors. Neither was built.
+
+## Baselines of light senders
+
+A review found that two decisions compared a prefix's *total* with the threshold, less the senders that explain it: whether a surge is a flood, and whether that is spoofed. Light senders explain nothing, so their
+ordinary traffic remained in both. One heavy host of the prober made the surge, and the spoofed packets that it had to add were the threshold less the ordinary rate. Its error for 0 to 80,000 SYNs a
+second was 4,600 for one decision and 4,900 for the other. It is now 23,500 and 23,700, against 23,600 by guessing.
+
+Each decision now subtracts the baseline of its own light senders. These are two further keys of a busy prefix, so they share the warm-up, the limits on a rise and the saved state of all baselines.
+
+| Option | Why not |
+| --- | --- |
+| Subtract the whole baseline | The heavy senders are then subtracted twice. That misses floods of busy servers, and shows their rate instead. |
+| Subtract only what each sender has above its usual rate | A usual rate is that of the sender's busy epochs, so a daily rise would be a flood. |
+| Call a sender light by its samples in the flood window | Only surges keep rows, so ordinary clients that recur would be light while the baseline is learned, and heavy in the surge. |
+| **Call it light by its samples of one epoch to one prefix** | Chosen. Those are the same with and without a surge. |
+
+The price is that every epoch of a surge is judged as its first one was. Senders that never have 2 samples in an epoch keep an alert going, or keep it marked as spoofed, although they recur. No vote
+needs that mark. Ordinary traffic of heavy senders that are neither known nor carry data still counts towards the first decision. So does all light traffic of a prefix with under 1,000 packets a second. The held-out surges have 137 failures in 2,655 cases, as before.
+
+## Two defects at millions of records a second
+
+A benchmark with 3M records a second at each of five members showed both.
+
+- **One reflector of thousands was missing.** The likely cause is that the hashes of servers and of requested hosts shared 32 bits, so a collision with any server excused a suspect as requested. That run could not be repeated, but a test with a
+  million servers lost reflectors in this way. One bit now keeps the two kinds apart. Collisions within a kind remain; exact addresses would change the collector's format.
+- **A report was marked incomplete.** At 1 in 2,000, the ordinary SYNs made every /24 of a /12 busy, so each of its million addresses got a total, and kept it for 160 s. An address with under 1% of the threshold is now forgotten after each epoch.
+
+## Size
+
+The goal was fewer lines than release 0.3.0, counted by `find crates/sodalis-detect/src -name '*.rs' | xargs cat | wc -l`. **It is missed: 13,735 against 12,617.** The redesign had reached 12,548. The slow scans,
+which are 618 lines by themselves, the saving of a window as a difference, and the fixes above came after it.
+
+A reading of the crate for repeated logic and dead code found only repetitions of a few lines. The three noise floors look alike, but estimate different things from different rows: probes of a block, samples
+of a flood, and a window of one /24. Removing 1,100 lines would therefore mean removing behaviour. The candidates are the preparation of the scan rule ahead of the close, which
+[shortens it](close-time.md), and the joining of split login connections, which prevents false listings. Both stay.

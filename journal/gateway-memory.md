@@ -63,3 +63,22 @@ Descriptors stayed at 52 or 53, and all 165 epochs of the run with the reserve w
 The scan window's file is 18 of the 25 MiB. In the earlier run, tests overloaded the cores from minute 13 to 28:
 57 of 215 epochs were not published, and m01 kept the memory of that backlog. The address history and the member's
 own reports grow for longer, up to their own limits and the retention, which these runs did not test.
+
+## A million bots in an enforced 2 GiB
+
+The [benchmark](../docs/reference/botnet-benchmark.md) ran for 12 minutes, with the gateway, its `nft` and its BIRD in one cgroup. Builds shared the CPUs of the other processes, so only the memory counts.
+
+| Run | Resident MiB, median | Peak MiB | Killed |
+| --- | ---: | ---: | --- |
+| `ec810099` | 1,354 | 1,734 | No |
+| With CrowdSec's firewall bouncer polling | 1,419 | 1,845 | No |
+
+The kernel's sets and BIRD add 135 MiB, so the second run had 70 MiB left. We had suspected the trends and the allocator's longer decay, but the first run's peak is only 27 MiB above the earlier 1,707.
+The peak follows a result, when several consumers copy parts of the list at once. An element of the nftables output now takes 25 bytes instead of 40, and the impact meter keeps no copy of the
+prefixes. By calculation, that is 100 MiB of the peak. With those changes and the bouncer, `22500c49` had a peak of 1,725 MiB after the same 12 minutes, and of 1,877 MiB after 35.
+
+A profile of the first run showed two other costs:
+
+- `OwnReports::compute_value` had 14% of the gateway's CPU time, for a binary search for each of 1.6M entries. It now joins the two sorted sequences in one pass.
+- The kernel's zeroing of new pages had 15%, and up to half of the second between the result and `nft`. Blocks of over 32 MiB return to the kernel at once, so each list gets new pages.
+  Keeping them would take memory that 2 GiB do not have, and was not tried.

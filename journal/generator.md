@@ -29,6 +29,11 @@ got that wrong twice:
    below the threshold in 10-second epochs, and crossed it in a run with 4-second epochs. A test now
    uses 1-second epochs, where the threshold is 50 sampled packets.
 
+In 0.4.0 it happened a third time. Scenario `light` with seed 1 and 10 members differed from epoch 33 to 36, because one member cast no vote for a ping flooder in epoch 31.
+The detector was right by its rules: the flooder had 10 samples of 84-byte pings, and the model's senders with 9 samples formed a
+[crowd](../docs/concepts/detection.md#senders-that-are-spared) around it. That needs a member with very few flooders. The flooders now send 128 bytes, which no crowd excuses, and
+six seeds of 100 epochs equal the ground truth.
+
 The first comparison also found a product bug. In an outbreak, 5.5M probes reached the detector's
 default memory limit, and 132,735 of about 1.09M expected sources were missing. The detector now
 gives up detail before sources.

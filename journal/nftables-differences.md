@@ -46,3 +46,14 @@ Both runs used the long command of `docs/reference/botnet-benchmark.md`, without
 | --- | --- | --- |
 | Epochs that were lost, of 180 | 6 | 0 |
 | Close to nftables, median and maximum | 4.1 s, 24 s | 2.6 s, 3.7 s |
+
+## In an enforced 2 GiB, beside the real bouncer
+
+This run used `22500c49` on 8 CPUs. For its minutes 8 to 15, a second benchmark ran at idle priority on the six CPUs of the other processes, and the time to nftables rose to up to 3.7 s.
+The median was 2.4 s, but **6 epochs missed the target of 4 s**, with up to 16.8 s. Each reload delayed two epochs. BIRD had its routes within 3 s in every epoch.
+
+The bottleneck is the full reload after a refused difference, of which there were 3. The roofline is an ordinary epoch's time, because no state had been lost. Two refusals were
+"No such file or directory" for an element, and one was "No buffer space available". All three came 1.0 to 1.4 s after a close, when the entries that expire at that close are removed.
+
+A guess, not traced: the kernel's own timeout of those elements ends at about that time, and its garbage collector takes one between the script's `add` and `delete`. Many such errors would overflow
+the netlink buffer. The earlier run had no epoch that late, so the cgroup or the bouncer may contribute. Not tried: to leave expired elements to the kernel for a few seconds before removing them, or to repeat a refused script once.

@@ -121,3 +121,16 @@ The redesign of configuration, restore and time was meant to need fewer lines th
 
 The collector's own copy of the version store and three loops that watched files were removed, which saved about 130 lines. Most of `ledger/restore.rs` had to stay:
 a checkpoint keeps the gateways' results only because they upload them. Merging its two upload paths was sketched, and came out no shorter.
+
+A second reading of the files for configuration and restore looked for the missing 575 lines, and found no superseded mechanism and no duplicate worth a change. **The target is missed.** The count also omits
+two small files of type definitions, `recovery/proof_fields.rs` and `restore_state.rs`, with 34 lines.
+
+| Candidate | Lines | Why it stays |
+| --- | ---: | --- |
+| Checkpoints, from the command to the proof | 978 | Three groups have no other way to resume after a restore without signing an epoch twice |
+| Members' approvals of operators | 333 | Without them, three operators could hand a member's shares to anybody |
+| The pool of proposals | 288 | It replaces the exchange of files between operators |
+| `ledger/restore.rs` | 291 | A gateway may have the only copy of a result that is newer than every backup. Without its upload, the checkpoint would fail that epoch, which would then have two outcomes. Deleting it would still leave about 5,490. |
+| Unrecorded versions in `config/history.rs` | About 150 | The histories of releases 0.1.0 to 0.3.0 must still verify |
+
+The first three rows are functions that 0.3.0 lacked. The redesign deleted the machinery that it named, but the estimate had not allowed for what replaced it.

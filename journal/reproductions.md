@@ -39,7 +39,7 @@ The reports in [`bugs/`](bugs) still name the scripts. `git show 7cd75187:reprod
 | `clients/check-api` | New test | `responses_match_the_openapi_description`, `extreme_numbers_cause_no_server_error_and_select_no_earlier_item`, `sources_are_filtered_ordered_and_paged`, `counts_are_exact_across_flushes_restarts_and_retention` | Filters have fixed cases instead of random ones. |
 | `clients/check-consumers` | As strict | `consumers_equal_the_results_after_every_kind_of_restart`, `events_and_history_equal_the_results_under_disk_faults`, `firewall_bouncer_follows_extensions_exemptions_and_restarts`, `bird_announces_and_withdraws_routes` | The real consumers run in tests of their own, without random faults. |
 | `clients/check-policies` | New test | `outputs_equal_the_model_under_random_policies_and_exemptions` | `max_entries` has the tests of `full_list.rs`. |
-| `clients/check-real-exporters` | Weaker | `softflowd_exports_release_exactly_the_scanners`, `softflowd_biflows_and_other_time_formats_release_exactly_the_scanners`, `pmacct_exports_release_exactly_the_scanners` | The last two are new. No test runs fprobe, or a real exporter with sampling or floods. |
+| `clients/check-real-exporters` | Weaker | `softflowd_exports_release_exactly_the_scanners`, `softflowd_biflows_and_other_time_formats_release_exactly_the_scanners`, `pmacct_exports_release_exactly_the_scanners` | The last two are new. No test runs fprobe, or a real exporter with sampling or floods. The script [ran once on 0.4.0](regression-check.md#real-exporters). |
 | `clients/collector-certificate-raises-no-alert` | As strict | `counts_of_all_collectors_add_up_across_losses_and_restarts` |  |
 | `clients/cumulative-flags-list-long-ssh-sessions` | As strict | `rest_of_a_long_connection_has_no_syn`, `split_connections_have_the_verdict_of_whole_ones` |  |
 | `clients/damaged-allowlist-blocks-exempt-host` | As strict | `inverted_bit_changes_no_entry_unnoticed` |  |
@@ -74,7 +74,7 @@ The reports in [`bugs/`](bugs) still name the scripts. `git show 7cd75187:reprod
 | `clocks/restart-with-group-behind-stalls-ledger` | As strict | `results_resume_after_a_power_loss_that_leaves_one_groups_clocks_an_hour_behind` |  |
 | `core/acknowledged-shares-lost-with-five-voters` | As strict | `acknowledged_shares_survive_two_of_five_voters_of_every_group` |  |
 | `core/clock-step-expires-templates`, `core/corrected-clock-drops-running-totals` | As strict | `step_of_the_wall_clock_does_not_reach_the_decoder`, `total_from_before_a_restart_does_not_count_again` |  |
-| `core/combined-load`, `core/mixed-load`, `core/paired-faults` | Weaker | `overlapping_faults_on_every_machine_break_no_promise`, `faulty_one_of_four_groups_fails_no_epoch_and_excludes_no_member`, `different_submissions_count_at_most_once` | The extended suite runs the checker on emulated machines, with the same kinds of fault. Only the simulation overlaps them freely, and nothing starts a second copy of a real node. |
+| `core/combined-load`, `core/mixed-load`, `core/paired-faults` | Weaker | `overlapping_faults_on_every_machine_break_no_promise`, `faulty_one_of_four_groups_fails_no_epoch_and_excludes_no_member`, `different_submissions_count_at_most_once` | The extended suite runs the checker on emulated machines, with the same kinds of fault. Only the simulation overlaps them freely. A second copy of a real node now has [two tests](regression-check.md#a-duplicate-of-a-node). |
 | `core/contributor-told-it-did-not-submit` | As strict | `submission_has_a_record_after_a_crash_before_its_first_write` |  |
 | `core/early-clock-error-blocks-rebuilt-group` | As strict | `group_that_once_started_with_clocks_ahead_returns_from_empty_or_old_disks` |  |
 | `core/flood-on-link-loses-votes` | As strict | `flood_names_no_member_while_its_link_carries_the_configured_rate`, `close_does_not_truncate_a_backlog_on_a_working_link` |  |

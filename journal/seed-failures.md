@@ -107,3 +107,9 @@ The last 9,500 seeds are too few to show a rate below 1 in 10,000. In them, a me
 | 2001045, 4 | 433% of a member's calls | A gateway with a delayed link sought a faster tunnel to each node | No such search for a steadily slow path while most paths stall. Applied to lossy paths too, the worst of 40 epochs with a lossy leader took 3.2 s instead of 2.6 s. |
 | 2001643, 4 | 401% of a member's calls | A gateway polled four groups every 0.2 s through a long epoch and a restart | A poll lasts 0.4 s once its group has the certificate |
 | 1001043 and 1001242, 4 | 475% and 406% of a member's calls | The first gateway was isolated, and asked two forwarders in each group about each node. The second was not traced. | None of its own. Stall reports and polls for versions have since been deleted. |
+| 8005575, 3 | A collector's frames exceeded their bound by 3% | On a link with 48% loss, a frame timed out, which reduced the size to the minimum. The response to an older, full frame then arrived after 4.2 s, and was taken for the path's delay. So the size returned to the maximum, and 3.7 MB queued up, which left in the next period. | A response to a frame from before the last failure changes neither the size nor the delay |
+| 9004777, 3 | A collector's frames exceeded their bound by 0.5% | The collector was isolated for 0.27 s across the end of a period. About nine frames waited in its connection until the first was 150 ms late, and left in the next period, for which the bound allows five. This follows from the fault's times and the counts; the frames were not logged. | Open |
+| 9000848, 4 | 402% of a member's calls | In one epoch, three groups of five nodes changed leaders or had partitions, and the gateway restarted from an old disk. Of its 290 calls, 109 were polls, 61 probes for tunnels and 50 status calls. The restart renews each budget's burst, which is the likely cause. | Open |
+
+On `22500c49`, the scenario `mixed` ran 6,500 new seeds with three groups and 6,500 with four, from 9,000,000 on. The two above failed, each only by its traffic. The plan had been 10,000 of each.
+The later change for [a group that returns](batched-uploads.md#a-group-that-returns) has had only the seeds of the test suite.

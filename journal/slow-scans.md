@@ -32,8 +32,7 @@ kind `slow_scan` follows from its hosts, so the encoding of results is unchanged
 **An append-only log.** The ordinary window is rewritten in every epoch, and saved as a difference. For a day, that would touch millions of entries every 10 s. Here each epoch adds one immutable
 segment, sorted by phase, and a turn reads each segment by binary search. A save writes only the new segment. A host adds at most 17 targets and 2 returns to its first one, so heavy scanners cost no more than light ones.
 
-**A full window evicts nothing.** Below the noise floor of one epoch, a spoofed flood still brings 2.4M hosts in each. Evicting the single probes would remove those of slow scanners too. Instead, an eighth of the capacity is
-reserved, and is handed out evenly over the window's epochs. The report is marked incomplete for a window.
+**A full window is discarded whole.** [A full window](#a-full-window) has the reasons.
 
 **Late probes are left out.** They would count in the next window. Their fault already gives the member a window gap.
 
@@ -70,8 +69,35 @@ turns. So these are lower bounds, and a reader with weeks of results will do bet
 
 The window also finds 86% of the modelled scanners that visit the members in turn, within an hour.
 
-## The hard limit is public (open)
+## A full window
 
-A review found that only the limit for new hosts is secret. Known hosts are refused at the exact budget, so a prober can admit 1.2M hosts below the secret limit, grow them until one is
-no longer released, and subtract its own bytes. Two fixes were considered, and neither has been tried. A hard limit that lies an eighth of the budget above the secret one has the same wide noise, but falls
-below the window's size in many epochs of a flood, which keeps new scanners out. One that is drawn from the last eighth has little noise, and shrinks the reserve.
+The first version evicted nothing. From a secret size on it admitted only a fixed number of new hosts in each epoch, and at the exact budget it refused known hosts too. A review found the second limit
+by reading, and the simulated probers showed that the first leaked as well. They run against one member with 1/256 of the default memory, which sees 0 to 200,000 slow scanners. The figures are
+their errors in scanners:
+
+| The prober | First version | Now | Guessing |
+| --- | ---: | ---: | ---: |
+| Adds probes of known hosts, until one is no longer released | 14,800 | 48,200 | 43,300 |
+| Fills the window, and counts which of its new hosts get the fixed number of admissions | 10,000 | 44,200 | 43,300 |
+| Fills it 24 times with the ordinary scanners in it, and 24 times without | Not run | 43,700 | 43,300 |
+
+Memory is finite, so some refusal must depend on other sources. The aim was that a prober gets one noisy number for each fill, and no second number to subtract from it.
+
+- **No limit selects among hosts.** An overflow discards the whole log. Nothing is refused before or after it, so only its epoch can be seen.
+- **The limit is new after each overflow,** with a standard deviation of 8.7 MiB. A limit that is new in each epoch would be hit at its lowest draw, which varies far less.
+- **A constant padding** of up to 64 MiB keeps the sums from being averaged. It grows with the number of segments, because a prober could measure a fixed one by filling the discarded log again at once. Without it, the third prober's error is 35,000.
+- **An epoch with a large spoofed flood is skipped whole,** so that it does not erase a day of probes. It adds no padding either.
+- **The epoch's noise floor no longer applies.** A prober could have hidden the ordinary hosts of any range under it, while the padding kept growing. The rule has a floor of its own.
+
+| Option | Why not |
+| --- | --- |
+| Secret versions of both limits | A full window refuses the ordinary hosts, so after one window of flooding the prober measures the limits without them. |
+| Reserve 19 targets for each admitted host | A million hosts would need 252 MB. |
+| A quota for each epoch, with decoys | Every epoch gives a measurement. A refused host costs 36 bytes when it returns, instead of 12, and that difference cancels the decoys. |
+| A quota for each turn, which keeps a secret sample of the hosts | It hides most, but a window of a day has 31 kB for a turn. One /24 of a research scanner fills that. |
+
+The price is that about 5M spoofed hosts, at under 47,000 a second, erase one member's window. In the first version, as many kept nearly all new scanners out while the flood lasted.
+
+Two things remain, by calculation. Each fill takes about 11M packets, and gives the size with an error of 8.7 MiB, which is 127,000 scanners of 4 probes. So a prober that fills the window once in each of 100
+windows, before and after a change of the count, measures that change to 18,000. And ordinary probes grow faster at the start of a window than the padding does, because a host's first probe costs
+more and a heavy scanner soon has its 17 targets. Comparing hundreds of fills of different ages would show that excess.

@@ -56,3 +56,32 @@ others need 4 s. In the first epoch, one group accepted it and two refused. An u
 all three seals. The gateway's own upload also delayed its heartbeats beyond 2.5 s, so it replaced connections and opened tunnels in every epoch.
 
 An untested option: the gateway sends its header only once the shards of two groups have left. One faulty group could not delay that.
+
+## The wait for arriving certificates
+
+A group waited while certificates arrived less than 0.75 s apart, so that [overloaded links](batched-uploads.md#overloaded-links) left nobody out. Eleven members could use that to hold every seal until 10 s,
+and were in each seal, so they never became stragglers. The leader also counted the certificates of all unsealed epochs together.
+
+| Option | Why not |
+| --- | --- |
+| Count a certificate after 3 s as a missed seal | Under a lasting overload, the same healthy members are last in every epoch, because the turns follow their names. They would be dropped. |
+| A fixed budget for the whole extension | The last tenth of an overloaded epoch needs time in proportion to the load, which no constant matches |
+| Always wait for twice the backlog, without the 0.75 s | One absent member would double the wait of every loaded epoch |
+
+We chose to bound the extension by a measure of the load that those members cannot influence. An epoch has a *backlog* while more members are missing than a seal may leave out. The
+extension ends at twice the time of the backlog's last certificate. A demotion counts as such a certificate, and so does the first one that a new leader sees.
+
+| The backlog ends at | Twelve of 120 members, 0.7 s apart, held the seal until | Now |
+| ---: | ---: | ---: |
+| 0.5 s or 1.5 s | 10 s | 3 s |
+| 2.5 s | 10 s | 5 s |
+
+More than a tenth of the members can still hold every seal until 10 s, by staying away. That is the price of not dropping them during a partition.
+
+The wait for an upload to the spare had a related gap: it ended 5 s after the close, however long the backlog had been. If a primary failed near the end of a longer one, the few members
+without its acceptance had only 0.75 s for the spare. Those 2 s now start at the end of the backlog. Only a test of the planner shows that gap:
+Simulated kills at 59 instants between 4.4 s and 6.5 s left nobody out under the old rule either.
+
+Two limits remain, both measured in the simulation with 30 members. With links of 120 Mbit/s, a healthy epoch's uploads take about 4 s. If a primary is killed during them, the spare receives
+half as much again as a primary does, and 10 of 12 seeds left members out at 10 s. With 145 Mbit/s none did. With 100 Mbit/s, a primary that paused 5.5 s to 6.3 s after the close, as the uploads ended, delayed the result by over 5 s, and two of nine such epochs failed at the deadline of 20 s.
+With 400 members, the large layout and links of 2 Gbit/s, a primary that paused 2.6 s or 3.3 s after the close left nobody out, and the result took 7.4 s and 8.1 s.

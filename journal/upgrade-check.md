@@ -36,3 +36,29 @@ started on the same directories. The second run also signed the changelog's thir
   the later uploads missed the seal. They upload concurrently.
 - A stalled disk delayed receipts past the seal: copies start after 1 s, and were hedged 1.5 s later.
   Either delay alone had passed. The hedge now starts after 1 s.
+
+## From 0.3.0 to 0.4.0
+
+The release binary of 0.3.0 ran 9 nodes, 5 gateways and 5 separate collectors for 29 epochs, with traffic and an allowlist entry. It backed up one
+gateway and one node, and was stopped in the middle of an epoch. 0.4.0 at `ec810099` then started twice. The comparison covered every field of 29 results, 29 submission records, 10,509 events,
+about 10,500 blocklist entries, the allowlist, and the history of 60 hosts.
+
+| Start | Outcome |
+| --- | --- |
+| On the same directories | Everything is equal, apart from what later epochs add. 37 results verify from the first. |
+| 0.4.0's `backup` into the backup of 0.3.0 | The old events stay byte for byte, and the snapshot is added. |
+| All disks empty; the nodes restored from either backup and resumed by a checkpoint, and the gateway restored from its backup | Everything is equal. 46 results verify from the first. |
+| A gateway without a backup, in that run | The results, blocklist and history are equal. Its events have new ids, and its receipts are lost, as documented. |
+
+The fixtures of 0.1.0, 0.2.0 and 0.3.0 have not changed since their releases, and a test opens each of their directories. None was a backup. Up to 0.3.0, a backup
+holds files in the formats of a data directory, and from 0.2.0 the response of `/v1/events`. A test now assembles one from the `history` fixtures of 0.2.0 and later. No binary
+of 0.1.0 or 0.2.0 was run.
+
+`scripts/check-installation.sh` failed at its third installation, without a message, because the new crate `sodalis-intake` had no `LICENSE`. With
+the file, that installation passes too. The script takes about 75 CPU-minutes.
+
+## The run on the release's build
+
+The run on `22500c49` **failed** after 4 of its 15 minutes, and was not repeated. Every process had been upgraded, and the rollback had reached group `a`. In one epoch all six gateways then missed both slots and abstained,
+so the epoch was withheld, and `sodalis status` failed. The cluster shared two cores with a second cluster and a model check, and was moved to other cores at about that time. A lack of CPU time is the likely cause, but is not proven.
+The rest of the rollback, the second upgrade and the raise of the feature level did not run.

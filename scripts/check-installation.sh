@@ -32,7 +32,7 @@ for archive in packaging/package/*.crate; do
     name=$(basename "${archive%-[0-9]*}")
     mkdir "packages/$name"
     tar -xzf "$archive" -C "packages/$name" --strip-components 1
-    test -s "packages/$name/LICENSE"
+    test -s "packages/$name/LICENSE" || { echo "the crate $name has no LICENSE" >&2 && exit 1; }
     [[ $name == sodalis ]] || echo "$name.path = \"$directory/packages/$name\"" >>patches.toml
 done
 cargo install --path packages/sodalis --locked --config "$directory/patches.toml" \

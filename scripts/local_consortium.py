@@ -283,10 +283,8 @@ class Consortium:
             else:
                 options = ["--backup", str(backup), "--config", str(process.get_config_path())]
                 self.run_command(process.directory.parent.name, "recovery", "restore", *options)
-        # Unless an epoch closes during the outage, the groups need no checkpoint.
-        time.sleep(EPOCH_SECONDS)
         # Unless an epoch closes during the outage, the groups continue without a checkpoint.
-        time.sleep(2 * EPOCH_SECONDS)
+        time.sleep(3 * EPOCH_SECONDS)
         for process in processes:
             process.start_binary(self.binary)
         checkpoint = self.root / "checkpoint.json"

@@ -74,6 +74,13 @@ def read_process_counter(process_id: int, file_name: str, key: str) -> int:
     return int(re.findall(rf"^{key}:\s*(\d+)", text, re.MULTILINE)[0])
 
 
+def read_unreclaimable_bytes(cgroup: Path) -> int:
+    """Returns the memory of a cgroup of version 1 or 2, without the page cache of its disk files."""
+    path = next(it for it in ("memory.current", "memory.usage_in_bytes") if (cgroup / it).exists())
+    sizes = re.findall(r"(?m)^(?:in)?active_file (\d+)", (cgroup / "memory.stat").read_text())
+    return int((cgroup / path).read_text()) - sum(map(int, sizes))
+
+
 class Botnet:
     """Hosts in 11.0.0.0 to 99.255.255.255 that probe Telnet, as NetFlow v5 records."""
 
@@ -136,7 +143,7 @@ class Benchmark:
         cpus = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, cpus[-2:])
         self.process_ids = {"bird": self.start_bird()} if options.bird_entries else {}
-        self.process_ids["gateway"] = self.start_role("gateway", gateways[0])
+        self.process_ids["gateway"] = self.start_role("gateway", gateways[0], options.cgroup)
         os.sched_setaffinity(0, cpus[:-2])
         for path in gateways[1:]:
             self.start_role("gateway", path)
@@ -169,22 +176,27 @@ class Benchmark:
                     policy.max_entries = {self.options.bird_entries}""")
         return gateways
 
-    def start_process(self, command: list[str | Path], log_path: Path) -> int:
+    def start_process(
+        self, command: list[str | Path], log_path: Path, cgroup: Path | None = None
+    ) -> int:
+        if cgroup:
+            command = ["sh", "-c", 'echo $$ >"$0/cgroup.procs" && exec "$@"', cgroup, *command]
         log = self.stack.enter_context(log_path.open("w"))
         process = self.stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
         self.stack.callback(process.kill)
         return process.pid
 
-    def start_role(self, role: str, directory: Path) -> int:
+    def start_role(self, role: str, directory: Path, cgroup: Path | None = None) -> int:
         command = [self.options.binary, role, "--config", directory / "config.toml"]
-        return self.start_process(command, directory / "log")
+        return self.start_process(command, directory / "log", cgroup)
 
     def start_bird(self) -> int:
         config_path, routes_path = self.outputs / "bird.conf", self.outputs / "routes"
         routes_path.touch()
         config_path.write_text(f'router id 10.0.0.2; protocol device {{}}\ninclude "{routes_path}";')
         arguments = ["-f", "-c", str(config_path), "-s", f"{self.outputs}/bird.ctl"]
-        return self.start_process(["bird", *arguments], self.directory / "bird.log")
+        log_path = self.directory / "bird.log"
+        return self.start_process(["bird", *arguments], log_path, self.options.cgroup)
 
     def start_firewall_bouncer(self) -> int:
         """It fills a set that no rule uses, so that only the gateway's table drops packets."""
@@ -298,6 +310,8 @@ class Benchmark:
         for name, process_id in self.process_ids.items():
             for label, key in (("resident", "VmRSS"), ("peak", "VmHWM")):
                 sample[f"{name}_{label}_mib"] = read_process_counter(process_id, "status", key) / 1024
+        if self.options.cgroup:
+            sample["cgroup_unreclaimable_mib"] = read_unreclaimable_bytes(self.options.cgroup) / 2**20
         if self.options.bird_entries:
             routes = set(re.findall(r"route (\S+)", (self.outputs / "routes").read_text()))
             sample["added_routes_per_epoch"], self.routes = len(routes - self.routes), routes
@@ -329,6 +343,7 @@ def main() -> None:
     parser.add_argument("--max-entries", type=int, default=50_000)
     parser.add_argument("--bird-entries", type=int, default=0, help="adds an output to BIRD")
     parser.add_argument("--firewall-bouncer", action="store_true", help="runs CrowdSec's bouncer")
+    parser.add_argument("--cgroup", type=Path, help="limits the gateway, its nft and its BIRD")
     parser.add_argument("--bouncers", type=int, default=0)
     parser.add_argument("--streams", type=int, default=0)
     parser.add_argument("--warm-up-epochs", type=int, default=6, help="at least 3")

@@ -65,6 +65,7 @@ extended)
     run_step crates/sodalis-checker/planted-bugs/run.sh
     run_step run_checker 3
     run_step run_checker 4
+    run_step run_checker 4 --rounds group,group-and-leader,group-and-members,group-and-nodes,group-and-reload,degraded-group,two-groups
     run_step run_checker 3 --fault-library target/release/examples/libmachine_faults.so \
         --rounds short-pauses,link-delays,wrong-clocks,distant-clocks,clocks-ahead,slow-nodes,new-version
     run_step check_lifecycle

@@ -67,7 +67,7 @@ found_consortium() {
         sodalis aggregator --config "$node/aggregator.toml" 2>"$node.log" &
     done
     for node in a/a1 b/b1 c/c1; do
-        timeout 60 sh -c "until sodalis group init --config $node/aggregator.toml; do sleep 1; done"
+        sodalis group init --config "$node/aggregator.toml"
     done
     for number in 1 2 3 4; do
         run_as "m$number" join "$EXCHANGE/consortium.toml" --fingerprint "$FINGERPRINT" \

@@ -8,6 +8,7 @@ use sodalis_consensus::{Replica, ReplicaConfig};
 use sodalis_host::Host;
 use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::time::{TimeEstimator, TimeRole};
+use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::liveness::LivenessView;
@@ -49,7 +50,8 @@ impl Node {
         router: &mut Router,
         registry: &mut Registry,
     ) -> anyhow::Result<Self> {
-        let NodeParameters { host, client, keyring, consortium, replica, retention } = parameters;
+        let NodeParameters { host, client, keyring, consortium, mut replica, retention } =
+            parameters;
         let Party::Group(group) = replica.party else {
             anyhow::bail!("{} is not an aggregator group", replica.party);
         };
@@ -60,6 +62,9 @@ impl Node {
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
         let clock = create_confirmed_clock(group, host.clone(), client.clone(), consortium.clone());
+        // Heartbeats wait behind the uploads in the nodes' links.
+        replica.timeouts.election +=
+            compute_load_allowance(consortium.borrow().get_latest().members.len()) / 2;
         let replica = Replica::start_raft(
             host.clone(),
             client.clone(),

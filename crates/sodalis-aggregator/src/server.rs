@@ -17,7 +17,7 @@ const MAX_BULK_THREAD_COUNT: usize = 4;
 
 /// A node of a group of eight needs about this much for an epoch.
 const HEAP_MIB_PER_MEMBER: usize = 2;
-const MAX_PREFAULTED_HEAP_MIB: usize = 1024;
+const MAX_PREFAULTED_HEAP_MIB: usize = 4096;
 
 /// Calls `prefault_heap` once, with the MiB that the first epoch is expected to need.
 pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::Result<()> {

@@ -10,7 +10,7 @@ cd "$(dirname "$0")/../../.."
 # start of the violation's description.
 declare -A CASES=(
     [unsynced-shares]="Durability power-loss"
-    [unsynced-log]='Tolerance power-loss failed: "timeout"'
+    [unsynced-log]="Recovery power-loss a1 did not become healthy after PowerLoss"
     [late-receipt]="Durability stragglers"
     [double-count]="Threshold leaders"
     [stale-vote]="Threshold late-slot,late-slot"

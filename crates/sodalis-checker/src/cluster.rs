@@ -17,6 +17,7 @@ pub const GROUP_NAMES: [&str; 4] = ["a", "b", "c", "d"];
 pub const QUORUM: usize = 3;
 /// The time from the close until the uploads start, by default.
 pub const UPLOAD_OFFSET_MS: u64 = 150;
+const DEFAULT_EXPIRY_SECONDS: u64 = 600;
 
 /// One entry of `cluster.json`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,12 +39,29 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn get_config_path(&self) -> Result<&Path> {
+        let path = self.command.iter().skip_while(|argument| *argument != "--config").nth(1);
+        Ok(Path::new(
+            path.with_context(|| format!("the command of {} has no --config", self.name))?,
+        ))
+    }
+
+    pub fn load_config(&self) -> Result<toml::Table> {
+        Ok(read_file(self.get_config_path()?)?.parse()?)
+    }
+
     /// Makes the calling thread's new sockets and child processes use `network_namespace`.
     pub fn enter_namespace(&self) -> Result<()> {
         let Some(path) = &self.network_namespace else { return Ok(()) };
         setns(File::open(path)?, CloneFlags::CLONE_NEWNET)
             .with_context(|| format!("cannot enter {}", path.display()))
     }
+}
+
+/// Returns `blocklist.expiry_seconds` of a gateway's `config`.
+pub fn get_expiry_seconds(config: &toml::Table) -> u64 {
+    let value = config.get("blocklist").and_then(|table| table.get("expiry_seconds")?.as_integer());
+    value.map_or(DEFAULT_EXPIRY_SECONDS, i64::cast_unsigned)
 }
 
 /// Returns the member of a gateway such as `m01`, or of a separate collector such as `m01-c1`.
@@ -102,6 +120,7 @@ impl Cluster {
                 max_seal_deadline_ms: get_timing("max_seal_deadline_ms")?,
                 vote_deadline_ms: get_timing("vote_deadline_ms")?,
                 scan_window_ms: scan_window.as_u64().context("no scan_window_seconds")? * 1000,
+                retention_ms: load_retention_ms(directory, &assignments)?,
             },
             processes: load_processes(&directory.join("cluster.json"))?,
             assignments,
@@ -137,6 +156,17 @@ pub fn load_assignments(directory: &Path) -> Result<Vec<Assignment>> {
 
 pub fn load_config(process_directory: &Path) -> Result<toml::Table> {
     Ok(read_file(&process_directory.join("config.toml"))?.parse()?)
+}
+
+/// Returns the `retention` of the first gateway, which `sodalis cluster` writes in seconds.
+fn load_retention_ms(directory: &Path, assignments: &[Assignment]) -> Result<Option<u64>> {
+    let gateway = assignments.iter().find(|assignment| assignment.role == "gateway");
+    let config =
+        load_config(&directory.join("gateways").join(&gateway.context("no gateway")?.name))?;
+    let Some(value) = config.get("retention") else { return Ok(None) };
+    let seconds = value.as_str().and_then(|text| text.strip_suffix('s')?.parse::<u64>().ok());
+    let seconds = seconds.with_context(|| format!("retention is {value}, expected seconds"))?;
+    Ok(Some(seconds * 1000))
 }
 
 fn load_processes<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {

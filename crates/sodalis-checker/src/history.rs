@@ -31,6 +31,18 @@ pub enum Event {
         digest: String,
         entry: Box<Entry>,
     },
+    ListAnswer(ListAnswer),
+    /// `/v1/events` answered 410.
+    LostEvents {
+        member: String,
+        time_ms: u64,
+    },
+    /// An element of `/v1/alarms`.
+    Alarm {
+        member: String,
+        epoch: u64,
+        violation: String,
+    },
     /// The agent has finished with this member's gateway.
     End {
         member: String,
@@ -54,6 +66,9 @@ pub struct Consortium {
     pub max_seal_deadline_ms: u64,
     pub vote_deadline_ms: u64,
     pub scan_window_ms: u64,
+    /// How long the gateways keep results and submissions, if `--retention` has set that.
+    #[serde(default)]
+    pub retention_ms: Option<u64>,
 }
 
 impl Consortium {
@@ -102,6 +117,12 @@ pub struct Submission {
     pub submission_id: String,
     pub receipts: BTreeMap<String, Receipt>,
     pub inclusion: Option<String>,
+    pub losses: Option<Vec<Loss>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    pub cause: String,
 }
 
 /// The states that a submission passes as it gets receipts.
@@ -163,6 +184,33 @@ pub enum Endpoint {
     List,
 }
 
+/// How an answer changed a client's copy of a gateway's blocklist.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAnswer {
+    pub member: String,
+    pub view: ListView,
+    pub request_ms: u64,
+    pub time_ms: u64,
+    /// The gateway's `expiry_seconds`.
+    pub expiry_ms: u64,
+    /// Whether `changes` start from an empty list.
+    pub is_first: bool,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ListView {
+    /// `/v1/blocklist`
+    Blocklist,
+    /// `/v1/events`
+    Events,
+}
+
+/// A prefix, whether it is listed afterwards, and the id of its event. A tuple keeps the history small.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change(pub IpNet, pub bool, pub Option<u64>);
+
 /// The checked fields of a result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -222,6 +270,8 @@ pub struct Source {
     pub min_members: usize,
     pub kinds: Vec<String>,
     pub hosts: Vec<IpNet>,
+    #[serde(default)]
+    pub host_roles: Vec<Vec<String>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

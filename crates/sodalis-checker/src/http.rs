@@ -30,6 +30,14 @@ impl HttpClient {
         Ok(std::io::read_to_string(response.into_body().into_reader())?)
     }
 
+    /// Posts an empty body, and fails unless the status is a success.
+    pub fn post_request(&self, path: &str) -> Result<()> {
+        self.process.enter_namespace()?;
+        let request = self.agent.post(format!("http://{}{path}", self.process.http_addr));
+        request.config().timeout_global(Some(STREAM_TIMEOUT)).build().send_empty()?;
+        Ok(())
+    }
+
     /// Opens a long response. Reading fails after `STREAM_TIMEOUT`.
     pub fn open_stream(&self, path: &str, last_event_id: u64) -> Result<impl BufRead + use<>> {
         let request = self.create_request(path)?.header("Last-Event-ID", last_event_id.to_string());

@@ -325,3 +325,82 @@ fn early_timeout_needs_two_restarted_groups_and_an_undecided_manifest() {
         assert_eq!(history.has_violation("failed"), !is_excused, "{kind} of {nodes:?}");
     }
 }
+
+#[test]
+fn late_configuration_is_never_excused() {
+    let history =
+        History::with_failure("late_configuration", &create_faults("kill", &["b1", "b2"]));
+    assert!(history.has_violation("failed"));
+}
+
+#[test]
+fn full_disk_excuses_no_partial_mark() {
+    for (kind, is_excused) in [("full_disk", false), ("kill", true)] {
+        let mut history = History::with_faults(&[(kind, "m01", -5000, -1000)]);
+        history.entry["partial_contributors"] = json!(["m01"]);
+        assert_eq!(history.has_violation("m01 is partial"), !is_excused, "{kind}");
+    }
+}
+
+#[test]
+fn outage_of_one_of_three_groups_delays_only_an_endorsed_result() {
+    for (nodes, start_ms, status, is_excused) in [
+        (&["b1", "b2"][..], 100, "failed", false),
+        (&["b1", "b2"], 100, "withheld", true),
+        (&["b1", "b2"], -100, "withheld", false),
+        (&["b1", "b2", "a1", "a2"], 100, "failed", true),
+    ] {
+        let faults: Vec<_> = nodes.iter().map(|&node| ("kill", node, start_ms, 40_000)).collect();
+        let mut history = History { latency_ms: 41_000, ..History::with_faults(&faults) };
+        history.previous_entry["status"] = "failed".into();
+        history.entry["status"] = status.into();
+        assert_eq!(history.has_violation("after the close"), !is_excused, "{faults:?}, {status}");
+    }
+}
+
+#[test]
+fn final_state_changes_only_with_a_lost_disk() {
+    for (kind, inclusion, is_excused) in [
+        ("kill", json!("included"), false),
+        ("kill", Value::Null, true),
+        ("old_disk", json!("included"), true),
+    ] {
+        let mut history = History::with_faults(&[(kind, "m01", 2000, 3000)]);
+        for (state, offset_ms) in [("pending", 1000), ("acknowledged", 4000)] {
+            let mut answer = create_acknowledgement();
+            answer["state"] = state.into();
+            answer["time_ms"] = (CLOSE_MS + offset_ms).into();
+            answer["inclusion"] = inclusion.clone();
+            history.other_events.push(answer);
+        }
+        assert_eq!(history.has_violation("from the final"), !is_excused, "{kind}, {inclusion}");
+    }
+}
+
+#[test]
+fn losses_explain_exactly_the_partial_marks() {
+    for (cause, is_partial, is_valid) in [
+        ("gateway_started", true, true),
+        ("gateway_started", false, false),
+        ("window_gap", true, false),
+        ("window_gap", false, true),
+        ("record_lost", true, true),
+    ] {
+        let mut history = History::with_faults(&[]);
+        history.entry["partial_contributors"] = json!(Vec::from_iter(is_partial.then_some("m01")));
+        let mut answer = create_acknowledgement();
+        answer["inclusion"] = "included".into();
+        answer["losses"] = json!([{"cause": cause}]);
+        history.other_events.push(answer);
+        assert_eq!(history.has_violation("has the losses"), !is_valid, "{cause}, {is_partial}");
+    }
+}
+
+#[test]
+fn no_fault_excuses_an_alarm() {
+    let mut history = History::with_faults(&create_faults("old_disk", &["m01", "a1", "a2"]));
+    history.other_events.push(
+        json!({"event": "alarm", "member": "m01", "epoch": EPOCH, "violation": "foreign_submission"}),
+    );
+    assert!(history.has_violation("m01 raised foreign_submission"));
+}

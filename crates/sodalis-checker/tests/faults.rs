@@ -83,6 +83,7 @@ fn record_history() -> Vec<Event> {
         namespaces: false,
         sync_recorder: None,
         fault_library: None,
+        long_lived: Vec::new(),
         link_delay_ms: 0,
         cluster_arguments: cluster_arguments.map(String::from).to_vec(),
     })
@@ -148,6 +149,7 @@ impl Mutation {
             min_members: 3,
             kinds: vec!["scan".into()],
             hosts: vec![],
+            host_roles: vec![],
         });
     }
 

@@ -254,3 +254,44 @@ fn check_detects_acknowledgement_with_two_receipts() {
     assert_violation(&[answer.clone()], "acknowledged without 3 receipts");
     assert_violation(&[create_rollback(), answer], "acknowledged without 3 receipts");
 }
+
+/// Returns the violations in a run of epochs 1 to 4 that concern its final read at 52 s. That read
+/// lists `listed_epochs`, and lacks the acknowledged submission of epoch 1.
+fn check_final_read(retention_ms: Option<u64>, listed_epochs: &[u64]) -> Vec<String> {
+    let mut events = vec![
+        json!({"event": "start", "first_epoch": 1,
+            "consortium": {"id": "", "groups": {}, "max_seal_deadline_ms": 10000,
+                "vote_deadline_ms": 20000, "scan_window_ms": 600000, "retention_ms": retention_ms},
+            "workload": {"seed": 107, "members": ["m01"], "epoch_ms": 10000, "collector_count": 1,
+                "bulk_source_count": 10}}),
+        create_answer("acknowledged", ACKNOWLEDGEMENT_MS),
+        json!({"event": "end", "member": "m01", "last_epoch": 4}),
+    ];
+    for epoch in listed_epochs {
+        events.push(json!({"event": "entry", "digest": "digest", "entry": {"epoch": epoch,
+            "status": "withheld", "contributors": [], "sources": [], "previous_hash": "",
+            "hash": "", "signatures": {}}}));
+        events.push(json!({"event": "observation", "time_ms": 52_000, "member": "m01",
+            "endpoint": "list", "epoch": epoch, "digest": "digest"}));
+    }
+    let events: Vec<Event> = serde_json::from_value(events.into()).unwrap();
+    let violations = check_history(&events).unwrap().violations.into_iter();
+    violations
+        .map(|violation| violation.description)
+        .filter(|text| text.ends_with("on List") || text.contains("final read"))
+        .collect()
+}
+
+#[test]
+fn check_excuses_only_epochs_beyond_the_retention_in_the_final_read() {
+    let missing_submission = "the submission of m01 was acknowledged, but is missing from the \
+        final read without a disk loss";
+    assert_eq!(check_final_read(Some(25_000), &[3, 4]), [""; 0]);
+    assert_eq!(check_final_read(Some(25_000), &[2, 3, 4]), [""; 0]);
+    assert_eq!(check_final_read(Some(25_000), &[4]), ["m01 served 4 instead on List"]);
+    assert_eq!(check_final_read(Some(25_000), &[2, 4]), ["m01 served 4 instead on List"]);
+    for retention_ms in [None, Some(42_000)] {
+        let expected = ["m01 served 2 instead on List", missing_submission];
+        assert_eq!(check_final_read(retention_ms, &[2, 3, 4]), expected);
+    }
+}

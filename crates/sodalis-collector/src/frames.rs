@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::link_rate::LinkRate;
 use crate::messages::PushFrame;
+use crate::uplink::MAX_QUEUE_BYTES;
 
 const MIN_FRAME_BYTES: usize = 512;
 /// Each round trip without a late frame adds this fraction to the size.
@@ -36,6 +37,11 @@ const RATE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A message takes up to this many frames, for which the counts of a close can wait behind it.
 const MESSAGE_FRAME_COUNT: usize = 10;
+/// What a gateway accepts as one message, and what it buffers behind a gap. A message exceeds
+/// `MAX_MESSAGE_BYTES` by less than one batch, which fits in the collector's queue.
+const MAX_ASSEMBLED_BYTES: usize = MAX_QUEUE_BYTES + 2 * MAX_MESSAGE_BYTES;
+/// The frames that a gateway buffers behind a gap. The collector sends further ones again.
+const MAX_BUFFERED_FRAME_COUNT: usize = 4096;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// How a collector process uses the link to its gateway.
@@ -73,6 +79,8 @@ pub(crate) struct FrameSender {
     min_round_trip: Option<Duration>,
     /// Frames from before it do not change the size again.
     reduction_time: Instant,
+    /// Frames from before the last failure may have waited in a queue, and do not measure the path.
+    failure_time: Instant,
     frame_count: u64,
     /// With the part of the stream that each has.
     unanswered_frames: BTreeMap<FrameId, Range<usize>>,
@@ -101,6 +109,7 @@ impl FrameSender {
             was_period_slow: false,
             min_round_trip: None,
             reduction_time: Instant::now(),
+            failure_time: Instant::now(),
             frame_count: 0,
             unanswered_frames: BTreeMap::new(),
             stream: BytesMut::new(),
@@ -201,6 +210,7 @@ impl FrameSender {
         (self.has_failed, self.has_new_response) = (response.is_none(), response.is_some());
         let Some(offset) = response.map(|bytes| u64::from_le_bytes(bytes) as usize) else {
             (self.frame_bytes, self.is_probing) = (MIN_FRAME_BYTES, true);
+            self.failure_time = Instant::now();
             return;
         };
         let offset = offset.clamp(self.start_offset, self.get_end_offset());
@@ -213,7 +223,9 @@ impl FrameSender {
             self.stream.advance(end_offset - std::mem::replace(&mut self.start_offset, end_offset));
         }
         self.period.1 += id.byte_count;
-        self.adapt_size(id);
+        if id.sent_at >= self.failure_time {
+            self.adapt_size(id);
+        }
     }
 
     fn get_end_offset(&self) -> usize {
@@ -275,17 +287,22 @@ pub struct FrameAssembler {
 
 impl FrameAssembler {
     /// Returns the offset of the first byte that is missing, and the messages that `frame` completes.
-    pub fn add_frame(&mut self, frame: &PushFrame) -> (u64, Vec<BytesMut>) {
+    /// Fails once the next message declares a length above the limit.
+    pub fn add_frame(&mut self, frame: &PushFrame) -> anyhow::Result<(u64, Vec<BytesMut>)> {
         let [start_offset, offset] = [frame.start_offset, frame.offset].map(u64::from_le_bytes);
         if start_offset > self.start_offset {
             // An earlier process of the gateway has received the messages before it.
             (self.start_offset, self.stream) = (start_offset, BytesMut::new());
         }
+        self.check_message_length()?;
         let length = frame.payload.len().min(u32::from_le_bytes(frame.length) as usize);
-        if length > self.parts.get(&offset).map_or(0, Bytes::len) {
+        let mut end_offset = self.start_offset.saturating_add(self.stream.len() as u64);
+        if length > self.parts.get(&offset).map_or(0, Bytes::len)
+            && offset.checked_add(length as u64).is_some()
+            && (offset <= end_offset || self.can_buffer(length))
+        {
             self.parts.insert(offset, frame.payload.slice(..length));
         }
-        let mut end_offset = self.start_offset.saturating_add(self.stream.len() as u64);
         while let Some(entry) = self.parts.first_entry().filter(|it| *it.key() <= end_offset) {
             let (offset, part) = entry.remove_entry();
             let new_bytes = part.get((end_offset - offset) as usize..).unwrap_or_default();
@@ -294,7 +311,21 @@ impl FrameAssembler {
         }
         let messages = std::iter::from_fn(|| self.take_message()).collect();
         self.start_offset = end_offset - self.stream.len() as u64;
-        (end_offset, messages)
+        Ok((end_offset, messages))
+    }
+
+    fn check_message_length(&self) -> anyhow::Result<()> {
+        let length = self.stream.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
+        anyhow::ensure!(
+            length as usize <= MAX_ASSEMBLED_BYTES,
+            "a collector's message of {length} bytes exceeds the limit of {MAX_ASSEMBLED_BYTES}"
+        );
+        Ok(())
+    }
+
+    fn can_buffer(&self, length: usize) -> bool {
+        self.parts.len() < MAX_BUFFERED_FRAME_COUNT
+            && self.parts.values().map(Bytes::len).sum::<usize>() + length <= MAX_ASSEMBLED_BYTES
     }
 
     fn take_message(&mut self) -> Option<BytesMut> {
@@ -308,6 +339,68 @@ impl FrameAssembler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn create_frame(start_offset: u64, offset: u64, payload: Bytes) -> PushFrame {
+        PushFrame {
+            instance: 1,
+            start_offset: start_offset.to_le_bytes(),
+            offset: offset.to_le_bytes(),
+            length: (payload.len() as u32).to_le_bytes(),
+            padded_length: [0; 4],
+            epoch: [0; 8],
+            payload,
+        }
+    }
+
+    #[test]
+    fn oversized_message_is_refused_before_its_contents_are_buffered() {
+        let mut assembler = FrameAssembler::default();
+        assembler.add_frame(&create_frame(0, 0, vec![0xff; 4].into())).unwrap();
+        let error = assembler.add_frame(&create_frame(0, 4, vec![0; 1000].into())).unwrap_err();
+        assert!(error.to_string().contains("4294967295 bytes exceeds the limit"), "{error}");
+        assert_eq!(assembler.stream.len(), 4);
+    }
+
+    #[test]
+    fn frames_behind_a_gap_are_limited_and_the_gap_can_still_be_filled() {
+        for (length, expected_count) in [(1, MAX_BUFFERED_FRAME_COUNT), (MAX_MESSAGE_BYTES, 18)] {
+            let (mut assembler, payload) =
+                (FrameAssembler::default(), Bytes::from(vec![0; length]));
+            for index in 0..2 * expected_count {
+                let frame = create_frame(0, (9 + index * length) as u64, payload.clone());
+                assert_eq!(assembler.add_frame(&frame).unwrap().0, 0);
+            }
+            assert_eq!(assembler.parts.len(), expected_count);
+            let (_, messages) =
+                assembler.add_frame(&create_frame(0, 0, vec![0; 4].into())).unwrap();
+            assert_eq!(messages.len(), 1);
+        }
+    }
+
+    #[test]
+    fn frame_that_ends_after_the_last_offset_is_ignored() {
+        let frame = create_frame(u64::MAX, u64::MAX, vec![1; 3].into());
+        assert_eq!(FrameAssembler::default().add_frame(&frame).unwrap(), (u64::MAX, Vec::new()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_response_from_before_a_failure_does_not_enlarge_the_frames() {
+        let mut sender = FrameSender::new(1, LinkSettings::default());
+        while sender.frame_bytes < sender.rate.get_frame_bytes() {
+            let (id, _) = sender.take_frame(Epoch(0)).unwrap();
+            sender.handle_response(id, Some([0; 8]));
+        }
+        let [failed, late] = [(); 2].map(|()| sender.take_frame(Epoch(0)).unwrap().0);
+        tokio::time::advance(Duration::from_secs(5)).await;
+        sender.handle_response(failed, None);
+        sender.handle_response(late, Some([0; 8]));
+        let mut queued_bytes = 0;
+        for _ in 0..100 {
+            queued_bytes += sender.take_frame(Epoch(0)).map_or(0, |(_, it)| it.payload.len());
+            tokio::time::advance(COUNT_FRAME_INTERVAL).await;
+        }
+        assert!(queued_bytes <= 10 * MIN_FRAME_BYTES, "queued_bytes={queued_bytes}");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn messages_arrive_once_and_in_order_despite_lost_and_reordered_frames_and_a_restart() {
@@ -337,7 +430,7 @@ mod tests {
                 for (id, frame) in frames.into_iter().rev() {
                     let (is_request_lost, is_response_lost) =
                         (id.index % 17 == 5, id.index % 7 == 3);
-                    let result = (!is_request_lost).then(|| assembler.add_frame(&frame));
+                    let result = (!is_request_lost).then(|| assembler.add_frame(&frame).unwrap());
                     let (offset, completed) = result.unzip();
                     received.extend(completed.into_iter().flatten());
                     sender.handle_response(

@@ -36,7 +36,7 @@ use crate::queue::{BatchQueue, get_batch_size};
 use crate::saved_file::SavedFile;
 use crate::{ClockAccuracy, LinkSettings, LocalTime};
 
-const MAX_QUEUE_BYTES: usize = 256 << 20;
+pub(crate) const MAX_QUEUE_BYTES: usize = 256 << 20;
 /// Counts are subsampled so that they arrive within this time after their close.
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(200);
 /// Bounds the time for which subsampling one message holds the lock that the listeners need.

@@ -13,6 +13,8 @@ pub enum SecretLimit {
     FloodRows,
     ConnectionCacheBytes,
     SlowWindowBytes,
+    SlowPaddingBytes,
+    SlowEpochBytes,
 }
 
 /// The key from which a member derives its noise. It has no `Debug`.

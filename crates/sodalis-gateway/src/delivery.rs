@@ -31,8 +31,8 @@ const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const FINAL_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// All shares are stored only if their upload takes longer, from its header on. They would be nine
-/// tenths of a healthy epoch's disk writes; see `journal/outbox-writes.md`. A large consortium waits longer.
+/// All shares are stored only if their upload takes longer, from its header on; see
+/// `journal/outbox-writes.md`. A large consortium waits longer.
 const SHARE_WRITE_DELAY: Duration = Duration::from_millis(700);
 
 /// Polling it drives an upload. It may be polled after its end.

@@ -165,8 +165,7 @@ impl Gateway {
             .unwrap_or(timing.get_close_millis(epoch));
         let idle_wait = async {
             // The nodes of a large consortium would spend the evaluation on these polls.
-            let member_count = self.get_consortium().get_configuration(epoch).members.len();
-            sleep(poll_interval + compute_load_allowance(member_count)).await;
+            sleep(poll_interval + self.compute_load_allowance()).await;
             let reading = self.clock.take_reading(self.host.get_unix_millis());
             let is_accurate = reading.accuracy == ClockAccuracy::Accurate;
             if is_accurate && self.ledger.get_head().next_epoch == epoch {
@@ -180,9 +179,15 @@ impl Gateway {
         }
     }
 
+    fn compute_load_allowance(&self) -> Duration {
+        compute_load_allowance(self.get_consortium().get_max_member_count(self.get_current_epoch()))
+    }
+
     async fn query_node(&self, group: GroupId, peer: &Peer) -> Result<(), CallError> {
         let sent_at = LocalTime::new(self.host.get_unix_millis());
-        let status = self.client.call_rpc(peer, &GetGroupStatus, STATUS_TIMEOUT).await?;
+        // After a timeout, every gateway would connect to the next node and then upload to the spare.
+        let timeout = STATUS_TIMEOUT + self.compute_load_allowance();
+        let status = self.client.call_rpc(peer, &GetGroupStatus, timeout).await?;
         if !status.roster.is_well_formed() {
             return Err(CallError::from_invalid_request("the roster is malformed"));
         }
@@ -229,7 +234,7 @@ impl Gateway {
             has_changed
         });
         if let Some(epoch) = status.epoch_to_announce {
-            self.client.call_rpc(peer, &Announce { epoch }, STATUS_TIMEOUT).await?;
+            self.client.call_rpc(peer, &Announce { epoch }, timeout).await?;
         }
         Ok(())
     }

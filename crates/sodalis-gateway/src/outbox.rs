@@ -2,6 +2,10 @@
 //!
 //! `outbox-v1/` holds the header and the record of each epoch that is not final, the shards that were in
 //! transit when its header was sent, and all shares of a slow upload. At finalization the record moves to `submissions-v1/`, and the rest is deleted.
+//!
+//! Shards and shares are not synced, so they normally never reach the disk. They must only outlive the
+//! process, because a machine takes longer to restart than a group waits for a member.
+//!
 //! A damaged record or alarm is set aside, and then counts as absent. A change that fails stays in
 //! memory until [`Outbox::retry_failed_changes`] succeeds.
 
@@ -15,7 +19,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sodalis_host::{Disk, ignore_not_found, read_json_file, write_durably, write_json_file};
+use sodalis_host::{
+    Disk, ignore_not_found, read_json_file, write_durably, write_json_file, write_without_sync,
+};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
@@ -159,11 +165,9 @@ impl Outbox {
     pub fn write_shares(&self, submission: &Submission) -> io::Result<()> {
         let parts = submission.encode_parts();
         let parts = Vec::from_iter([FORMAT_TAG].into_iter().chain(parts.iter().map(Bytes::as_ref)));
-        write_durably(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
+        write_without_sync(&*self.disk, &get_shares_path(submission.header.epoch), &parts)
     }
 
-    /// Does not sync, so the file normally never reaches the disk. It must only outlive the process,
-    /// because a machine takes longer to restart than a group waits for a member.
     pub fn write_shards_in_transit(
         &self,
         epoch: Epoch,
@@ -215,10 +219,13 @@ impl Outbox {
         epoch: Epoch,
         consortium: &Consortium,
     ) -> anyhow::Result<Option<StoredSubmission>> {
-        if let Some(bytes) = self.read_tagged_file(&get_shares_path(epoch))? {
-            return Ok(Some(StoredSubmission::Complete(Submission::decode_bytes(
-                bytes, consortium,
-            )?)));
+        let decode_shares = |bytes| Submission::decode_bytes(bytes, consortium);
+        let shares = self.read_tagged_file(&get_shares_path(epoch));
+        match shares.and_then(|bytes| bytes.map(decode_shares).transpose()) {
+            Ok(Some(submission)) => return Ok(Some(StoredSubmission::Complete(submission))),
+            Ok(None) => {}
+            // A power loss damages the shares, and the header still obtains the receipts.
+            Err(error) => tracing::warn!(epoch = epoch.0, "ignoring the stored shares: {error:#}"),
         }
         let Some(bytes) = self.read_tagged_file(&get_header_path(epoch))? else { return Ok(None) };
         let header: Signed<SubmissionHeader> = decode_value(&bytes)?;

@@ -72,7 +72,10 @@ impl Vector {
             Self::Syn => FlowRecord::new_tcp_syn(source, victim, 443),
             Self::Dns => FlowRecord::new_udp(source, victim, 53, EPHEMERAL_PORT),
             Self::Ntp => FlowRecord::new_udp(source, victim, 123, EPHEMERAL_PORT),
-            Self::Icmp => FlowRecord::new_echo_request(source, victim),
+            // The rules spare light senders of ordinary pings if still lighter ones form a crowd around them.
+            Self::Icmp => {
+                FlowRecord { packet_bytes: 128, ..FlowRecord::new_echo_request(source, victim) }
+            }
             Self::Fragment => FlowRecord::new_udp(source, victim, 0, 0),
         }
     }

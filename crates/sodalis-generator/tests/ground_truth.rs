@@ -168,6 +168,15 @@ fn light_traffic_equals_ground_truth_in_every_format() {
     assert!(findings.sources.iter().any(|source| source.min_members == 5));
 }
 
+/// In epoch 31 of this seed, a member sees one ping flooder at the threshold beside one just below it.
+#[test]
+fn light_ping_flooders_equal_ground_truth() {
+    check_epochs(
+        TrafficParameters { seed: 1, ..create_parameters(Scenario::Light, 10, 1_000) },
+        35,
+    );
+}
+
 #[test]
 fn typical_traffic_equals_ground_truth() {
     let findings = check_epochs(create_parameters(Scenario::Typical, 6, 20_000), 3);

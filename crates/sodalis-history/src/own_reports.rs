@@ -84,17 +84,17 @@ impl OwnReports {
         self.database.commit_change(write_rows).context("cannot save the member's reports")
     }
 
-    /// Returns the first epoch in which the member reported the /24 or /48 of `prefix`.
-    fn find_first_epoch(&self, prefix: IpNet) -> Option<Epoch> {
-        let key = get_key(Prefix::from_network(widen_to_source(prefix))?);
-        let index = self.rows.binary_search_by_key(&key, |row| row.0).ok()?;
-        Some(self.rows[index].1[0])
-    }
-
     pub fn compute_value(&self, blocklist: &Blocklist, epoch_seconds: u64) -> ListValue {
         let (mut unreported_count, mut leads) = (0, Vec::new());
+        // The keys of the entries ascend like those of the rows, so one pass joins them.
+        let mut rows = self.rows.iter().peekable();
+        let mut find_first_epoch = |prefix: IpNet| {
+            let key = get_key(Prefix::from_network(widen_to_source(prefix))?);
+            while rows.next_if(|row| row.0 < key).is_some() {}
+            rows.peek().filter(|row| row.0 == key).map(|(_, [first_epoch, _])| *first_epoch)
+        };
         for entry in &blocklist.entries {
-            match self.find_first_epoch(entry.prefix) {
+            match find_first_epoch(entry.prefix) {
                 None => unreported_count += 1,
                 Some(epoch) if epoch > entry.first_epoch => {
                     leads.push(epoch.0 - entry.first_epoch.0)

@@ -3,8 +3,8 @@
 
 use anyhow::Result;
 use redb::{Key, ReadTransaction, ReadableTable, TableDefinition, Value, WriteTransaction};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::EventId;
 
@@ -64,17 +64,22 @@ pub const ALL_TABLES: [&dyn UntypedTable; 8] = [
     &AS_NAMES,
 ];
 
-type RowVisitor<'a> = dyn FnMut([&[u8]; 2]) -> Result<()> + 'a;
+type RowVisitor<'a> = dyn FnMut(&[u8]) -> Result<()> + 'a;
 
-/// A table whose keys and values are handled as bytes.
+/// A table whose rows are handled as bytes: the key and the value in postcard. redb's own decoders
+/// panic on malformed bytes.
 pub trait UntypedTable {
     fn exists_in(&self, snapshot: &ReadTransaction) -> bool;
     fn create_table(&self, transaction: &WriteTransaction) -> Result<()>;
     fn visit_rows(&self, snapshot: &ReadTransaction, visit: &mut RowVisitor) -> Result<()>;
-    fn insert_row(&self, transaction: &WriteTransaction, row: [&[u8]; 2]) -> Result<()>;
+    fn insert_row(&self, transaction: &WriteTransaction, row: &[u8]) -> Result<()>;
 }
 
-impl<K: Key + 'static, V: Value + 'static> UntypedTable for TableDefinition<'_, K, V> {
+impl<K: Key + 'static, V: Value + 'static> UntypedTable for TableDefinition<'_, K, V>
+where
+    for<'a> K::SelfType<'a>: Serialize + Deserialize<'a>,
+    for<'a> V::SelfType<'a>: Serialize + Deserialize<'a>,
+{
     fn exists_in(&self, snapshot: &ReadTransaction) -> bool {
         snapshot.open_table(*self).is_ok()
     }
@@ -86,12 +91,13 @@ impl<K: Key + 'static, V: Value + 'static> UntypedTable for TableDefinition<'_, 
     fn visit_rows(&self, snapshot: &ReadTransaction, visit: &mut RowVisitor) -> Result<()> {
         snapshot.open_table(*self)?.iter()?.try_for_each(|row| {
             let (key, value) = row?;
-            visit([K::as_bytes(&key.value()).as_ref(), V::as_bytes(&value.value()).as_ref()])
+            visit(&postcard::to_stdvec(&(key.value(), value.value()))?)
         })
     }
 
-    fn insert_row(&self, transaction: &WriteTransaction, [key, value]: [&[u8]; 2]) -> Result<()> {
-        transaction.open_table(*self)?.insert(K::from_bytes(key), V::from_bytes(value))?;
+    fn insert_row(&self, transaction: &WriteTransaction, row: &[u8]) -> Result<()> {
+        let (key, value): (K::SelfType<'_>, V::SelfType<'_>) = postcard::from_bytes(row)?;
+        transaction.open_table(*self)?.insert(key, value)?;
         Ok(())
     }
 }

@@ -1,12 +1,17 @@
 //! Reading the files that users type.
 
 use std::error::Error;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
+
+/// The largest file is a history, of which this is about 250 versions with 5,000 members.
+const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// Reads a UTF-8 file and parses it. Errors name `path`.
 ///
@@ -22,10 +27,21 @@ fn parse_exact_text<T, E: Error + Send + Sync + 'static>(
     path: &Path,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> anyhow::Result<T> {
-    let text = std::fs::read_to_string(path)
-        .map(Zeroizing::new)
-        .with_context(|| format!("cannot read {} as UTF-8 text", path.display()))?;
+    let text =
+        read_text(path).with_context(|| format!("cannot read {} as UTF-8 text", path.display()))?;
     parse(&text).with_context(|| format!("invalid {}", path.display()))
+}
+
+fn read_text(path: &Path) -> anyhow::Result<Zeroizing<String>> {
+    let check_size = |byte_count| {
+        ensure!(byte_count <= MAX_FILE_BYTES, "it has over {MAX_FILE_BYTES} bytes");
+        Ok(byte_count as usize)
+    };
+    let file = File::open(path)?;
+    // A buffer that grew would leave copies of a secret. A pipe has no size.
+    let mut text = Zeroizing::new(String::with_capacity(check_size(file.metadata()?.len())?));
+    check_size(file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)? as u64)?;
+    Ok(text)
 }
 
 /// Parses a secret without copying it. Fails if users other than its owner have access to it,
@@ -53,5 +69,18 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 pub fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
     for path in paths {
         *path = config_path.with_file_name(&path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_file_is_refused_before_it_is_parsed() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(MAX_FILE_BYTES + 1).unwrap();
+        let error = parse_file(file.path(), |_| Ok::<_, std::fmt::Error>(())).unwrap_err();
+        assert!(format!("{error:#}").ends_with("it has over 1073741824 bytes"), "{error:#}");
     }
 }

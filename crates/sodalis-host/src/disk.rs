@@ -42,17 +42,33 @@ pub trait Disk: Send + Sync + 'static {
 ///
 /// The caller must not write one `path` from two threads at once.
 pub fn write_durably(disk: &dyn Disk, path: &str, parts: &[&[u8]]) -> io::Result<()> {
+    replace_file(disk, path, parts, |temporary_path| disk.sync_path(temporary_path))?;
+    disk.sync_path(path.rsplit_once('/').map_or("", |(directory, _)| directory))
+}
+
+/// Like [`write_durably`], but without a sync. The file outlives the process, and a power loss may
+/// damage it. If it is deleted within seconds, the kernel normally never writes it to the disk.
+pub fn write_without_sync(disk: &dyn Disk, path: &str, parts: &[&[u8]]) -> io::Result<()> {
+    replace_file(disk, path, parts, |_| Ok(()))
+}
+
+/// Writes a temporary file, passes its path to `prepare_rename`, and renames it to `path`.
+fn replace_file(
+    disk: &dyn Disk,
+    path: &str,
+    parts: &[&[u8]],
+    prepare_rename: impl FnOnce(&str) -> io::Result<()>,
+) -> io::Result<()> {
     let temporary_path = format!("{path}.tmp");
     let written = disk
         .write_file(&temporary_path, parts)
-        .and_then(|()| disk.sync_path(&temporary_path))
+        .and_then(|()| prepare_rename(&temporary_path))
         .and_then(|()| disk.rename_file(&temporary_path, path));
-    if let Err(error) = written {
+    written.map_err(|error| {
         // Frees the space on a full disk. The first error is the one to report.
         let _ = disk.remove_file(&temporary_path);
-        return Err(io::Error::new(error.kind(), format!("cannot write {path}: {error}")));
-    }
-    disk.sync_path(path.rsplit_once('/').map_or("", |(directory, _)| directory))
+        io::Error::new(error.kind(), format!("cannot write {path}: {error}"))
+    })
 }
 
 /// Maps the error of an absent file to `None`.

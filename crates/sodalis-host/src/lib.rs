@@ -31,7 +31,7 @@ pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_pa
 pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, read_process_cpu_time};
 pub use disk::{
     Disk, SystemDisk, create_directory_durably, ignore_not_found, is_database_corruption,
-    lock_directory, write_durably,
+    lock_directory, write_durably, write_without_sync,
 };
 pub use duration::parse_duration;
 pub use file_watch::watch_files;

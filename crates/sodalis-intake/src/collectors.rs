@@ -280,6 +280,11 @@ impl CollectorTable {
         Arc::make_mut(&mut self.embedded.get_or_insert_default().health).update_listener(listener);
     }
 
+    /// Returns whether [`Self::add_silence`] has any effect.
+    pub fn has_separate_collectors(&self) -> bool {
+        !self.remote.is_empty() || !self.removed_instances.is_empty()
+    }
+
     /// Adds `duration`, during which the gateway was running, to the silence of each collector.
     pub fn add_silence(&mut self, duration: Duration) {
         for collector in self.remote.values_mut() {

@@ -55,6 +55,9 @@ use self::merger::Merger;
 const MAX_QUEUE_BYTES: usize = 512 << 20;
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
 const SILENCE_STEP: Duration = COLLECTOR_TIMEOUT.checked_div(10).unwrap();
+/// Lengthens the steps while there is no separate collector. They then only detect a pause of this
+/// process, and the embedded collector marks one that is too short for them.
+const IDLE_STEP_EXTENSION: Duration = SILENCE_STEP.saturating_mul(4);
 
 /// Returns the consortium's time. It must not block.
 pub type Clock = Arc<dyn Fn() -> ClockReading + Send + Sync>;
@@ -311,8 +314,11 @@ impl Intake {
     pub fn set_watched_sources(&self, prefixes: Vec<IpNet>) {
         let (sources, old) =
             (WatchedSources::from(prefixes), self.shared.assignment.lock().clone());
-        let changes = (old.watched_sources.as_ref())
-            .map(|old| SourceChanges::new(old.get_prefixes(), sources.get_prefixes()));
+        let old_prefixes = old.watched_sources.as_ref().map(|old| old.get_prefixes());
+        if old_prefixes == Some(sources.get_prefixes()) {
+            return;
+        }
+        let changes = old_prefixes.map(|old| SourceChanges::new(old, sources.get_prefixes()));
         let mut assignment = self.shared.assignment.lock();
         let version = assignment.version + 1;
         if let Some(changes) = changes.filter(|_| assignment.version == old.version) {
@@ -516,19 +522,26 @@ impl Shared {
     }
 
     async fn measure_silence(self: Arc<Self>) -> Infallible {
-        let mut step_time = Instant::now();
+        let (mut changes, mut step_time) = (self.collectors.subscribe(), Instant::now());
         loop {
-            tokio::time::sleep(SILENCE_STEP).await;
+            let is_idle = !changes.borrow().has_separate_collectors();
+            let extension = if is_idle { IDLE_STEP_EXTENSION } else { Duration::ZERO };
+            let is_step_complete = tokio::select! {
+                biased;
+                () = tokio::time::sleep(SILENCE_STEP + extension) => true,
+                _ = changes.wait_for(CollectorTable::has_separate_collectors), if is_idle => false,
+            };
             let previous_time = std::mem::replace(&mut step_time, Instant::now());
-            let mut has_outage = step_time - previous_time >= COLLECTOR_TIMEOUT;
-            self.collectors.send_modify(|table| {
-                table.add_silence(SILENCE_STEP);
+            let mut has_outage = step_time - previous_time >= COLLECTOR_TIMEOUT + extension;
+            self.collectors.send_if_modified(|table| {
+                table.add_silence(if is_step_complete { SILENCE_STEP } else { Duration::ZERO });
                 for (name, silence, _) in table.list_snapshots() {
                     let labels = [("collector", name.to_string())];
                     let is_reachable = silence < COLLECTOR_TIMEOUT;
                     self.reachability_gauges.get_or_create(&labels).set(is_reachable.into());
                     has_outage |= !is_reachable;
                 }
+                table.has_separate_collectors()
             });
             if has_outage && self.is_synchronized() {
                 *self.last_outage_epoch.lock() = Some(self.get_current_epoch());

@@ -78,7 +78,13 @@ impl Shared {
         self.collectors.send_if_modified(|table| {
             let instance = table.record_message(&caller.name, frame.instance);
             instance.record_frame(&frame);
-            let (offset, messages) = instance.assembler.add_frame(&frame);
+            let (offset, messages) = match instance.assembler.add_frame(&frame) {
+                Ok(assembled) => assembled,
+                Err(error) => {
+                    result = Err(CallError::from_invalid_request(error));
+                    return false;
+                }
+            };
             result = Ok(offset.to_le_bytes());
             for message in &messages {
                 match decode_message(message) {

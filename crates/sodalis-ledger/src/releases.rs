@@ -38,11 +38,19 @@ pub(crate) fn check_release(
 
 /// Returns when a version starts that this release cannot follow, and warns when it is recorded.
 pub async fn wait_for_unsupported_version(
-    history: watch::Receiver<Arc<Consortium>>,
+    mut history: watch::Receiver<Arc<Consortium>>,
     transport: &TlsTransport,
 ) -> UnsupportedVersion {
     let mut checked_version = 0;
+    let has_unsupported_version = |known: &Arc<Consortium>| {
+        let mut versions = known.get_versions().iter();
+        versions.any(|it| Release::get_own().check_support(&it.configuration).is_err())
+    };
     loop {
+        // Only such a version needs polls of the clock. Without a sender, the history is final.
+        if history.wait_for(has_unsupported_version).await.is_err() {
+            return std::future::pending().await;
+        }
         if let Err(error) = check_release(&history, transport) {
             return error;
         }

@@ -151,7 +151,7 @@ pub const PREDECESSOR_PROBE_TIMEOUT: Duration = from_millis(30);
 pub const MEASUREMENT_TIMEOUT: Duration = from_millis(300);
 assert_increasing!(PREDECESSOR_PROBE_TIMEOUT, TOLERATED_STALL, MEASUREMENT_TIMEOUT, PROBE_TIMEOUT);
 assert_increasing!(PROBE_INTERVAL, IDLE_PROBE_INTERVAL, LEARNER_PROBE_INTERVAL);
-/// Returns what is added to the timeouts of probes, [`CALL_OVERDUE_DELAY`] and [`STALLED_SEAL_DELAY`].
+/// Returns what lengthens the timeouts of probes, polls, paths and elections, and [`STALLED_SEAL_DELAY`].
 /// A node's stalls and the cost of reacting to them both grow with the number of members.
 pub const fn compute_load_allowance(member_count: usize) -> Duration {
     let millis = member_count.saturating_sub(100) as u64 * 2;

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use sodalis_aggregator::peer_api::DeliverMessages;
+use sodalis_mpc::MessageKind;
 use sodalis_net::Message;
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet};
 use sodalis_protocol::liveness::{GroupReport, Turn};
@@ -76,6 +77,45 @@ fn faulty_one_of_four_groups_fails_no_epoch_of_40_members() {
             report.durations.iter().map(|(_, latency)| latency).max().unwrap()
         );
         assert_eq!(report.violations, [""; 0], "seed={seed}, {misbehavior:?}");
+    });
+}
+
+/// [`Misbehavior::FlipGates`] alters every message of the engine, so an attempt ends before its gates, and
+/// its faulty group may be the spare. Here a primary alters, delays or withholds only its gates.
+#[test]
+fn primary_that_flips_delays_or_withholds_its_gates_fails_no_epoch_of_40_members() {
+    [(1, 0), (0, 1_900), (0, 60_000)].into_par_iter().for_each(|(error_mask, delay_millis)| {
+        let report = run_simulation(0, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape { member_count: 40, ..ClusterShape::SMALLEST };
+            let options =
+                ClusterOptions { layout_size: LayoutSize::Small, ..ClusterOptions::default() };
+            let cluster = Cluster::start_with_capacity(&world, shape, options);
+            let gate_count = Arc::new(Mutex::new(0));
+            let altered_count = gate_count.clone();
+            world.set_interceptor(move |envelope, message| {
+                let mut delay = Duration::ZERO;
+                if envelope.sender.identity.party == Party::Group(GroupId::B)
+                    && envelope.method == DeliverMessages::METHOD
+                {
+                    for payload in &mut message.attachments {
+                        if MessageKind::parse_header(payload) == Some(MessageKind::Gate) {
+                            let mut bytes = payload.to_vec();
+                            bytes[1] ^= error_mask;
+                            (*payload, delay) = (bytes.into(), Duration::from_millis(delay_millis));
+                            *altered_count.lock() += 1;
+                        }
+                    }
+                }
+                delay
+            });
+            let epochs = TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 2;
+            cluster.check_promises(epochs.clone()).await;
+            let latencies = cluster.list_latencies(epochs);
+            assert!(latencies.iter().all(|it| it.as_secs() < 10), "latencies={latencies:?}");
+            assert!(*gate_count.lock() > 0, "group b has sent no gate");
+        });
+        assert_eq!(report.violations, [""; 0], "delay_millis={delay_millis}");
     });
 }
 

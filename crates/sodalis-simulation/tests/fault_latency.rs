@@ -198,29 +198,39 @@ fn start_sized_cluster(world: &World, member_count: usize, layout_size: LayoutSi
     cluster
 }
 
+fn check_latency_of_40_members(round_trip_ms: u64, limit_ms: u64) {
+    let report = run_simulation(0, async |world| {
+        world.set_round_trip_time(Duration::from_millis(round_trip_ms));
+        let cluster = start_sized_cluster(&world, 40, LayoutSize::Full);
+        let label = format!("round trips of {round_trip_ms} ms");
+        let [_, latencies @ ..] = measure_latencies::<4>(&cluster, &label).await;
+        check_limit(latencies.into_iter().max().unwrap(), limit_ms);
+        cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
+    });
+    assert_eq!(report.violations, [""; 0], "round_trip_ms={round_trip_ms}");
+}
+
 /// At 150 ms, the epochs take 2,920 to 3,050 ms. See `journal/long-round-trips.md`.
 #[test]
 #[ignore = "extended: 40 members with the default layout take a minute"]
 fn result_of_40_members_is_in_time_at_short_and_long_round_trips() {
-    [(20, 1_200), (150, 3_100)].into_par_iter().for_each(|(round_trip_ms, limit_ms)| {
-        let report = run_simulation(0, async |world| {
-            world.set_round_trip_time(Duration::from_millis(round_trip_ms));
-            let cluster = start_sized_cluster(&world, 40, LayoutSize::Full);
-            let label = format!("round trips of {round_trip_ms} ms");
-            let [_, latencies @ ..] = measure_latencies::<4>(&cluster, &label).await;
-            check_limit(latencies.into_iter().max().unwrap(), limit_ms);
-            cluster.check_promises(TestConsortium::FIRST_EPOCH..cluster.get_current_epoch()).await;
-        });
-        assert_eq!(report.violations, [""; 0], "round_trip_ms={round_trip_ms}");
-    });
+    [(20, 1_200), (150, 3_100)]
+        .into_par_iter()
+        .for_each(|(round_trip_ms, limit_ms)| check_latency_of_40_members(round_trip_ms, limit_ms));
+}
+
+/// The design's target, which is missed.
+#[test]
+#[ignore = "extended: 40 members with the default layout take a minute"]
+#[should_panic(expected = "expected at most 3000")]
+fn result_of_40_members_takes_at_most_3_seconds_at_round_trips_of_150_ms() {
+    check_latency_of_40_members(150, 3_000);
 }
 
 /// Group c lets each of its triples compute all gates of the roots, and then withholds its reports.
 /// So the other groups do nearly all their work three times. The roots of 200 members have as many
 /// gates as those of any larger number, and the simulation charges CPU time by the gates.
-#[test]
-#[ignore = "extended: the large layout takes minutes"]
-fn group_that_stalls_after_the_root_fails_no_epoch_of_the_large_layout() {
+fn check_stalling_group<const EPOCH_COUNT: usize>() {
     let report = run_simulation(0, async |world| {
         let cluster = start_sized_cluster(&world, 200, LayoutSize::Large);
         let [latency] = measure_latencies(&cluster, "healthy").await;
@@ -241,15 +251,30 @@ fn group_that_stalls_after_the_root_fails_no_epoch_of_the_large_layout() {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
-        let [latency] = tokio::select! {
+        let latencies: [_; EPOCH_COUNT] = tokio::select! {
             biased;
             latencies = measure_latencies(&cluster, "stalling group") => latencies,
             never = check_readiness => never,
         };
-        check_limit(latency, 15_000);
-        cluster.check_promises(TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 2).await;
+        check_limit(latencies.into_iter().max().unwrap(), 15_000);
+        let first_epoch = TestConsortium::FIRST_EPOCH;
+        cluster.check_promises(first_epoch..first_epoch + 1 + EPOCH_COUNT as u64).await;
     });
     assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+#[ignore = "extended: the large layout takes minutes"]
+fn group_that_stalls_after_the_root_fails_no_epoch_of_the_large_layout() {
+    check_stalling_group::<1>();
+}
+
+/// An open defect. Each evaluation outlasts its epoch, so the backlog grows.
+#[test]
+#[ignore = "extended: the large layout takes minutes"]
+#[should_panic(expected = "the load has demoted a healthy node")]
+fn group_that_stalls_in_four_epochs_of_the_large_layout_demotes_no_healthy_node() {
+    check_stalling_group::<4>();
 }
 
 #[test]

@@ -200,6 +200,21 @@ fn abstentions_are_not_retried_behind_the_backlog_of_an_outage() {
     }
 }
 
+/// An open defect. Frames that wait during an isolation leave in the next period.
+#[test]
+#[should_panic(expected = "of frames in period 4")]
+fn collector_that_is_isolated_across_a_close_stays_within_the_traffic_bound() {
+    assert_eq!(Scenario::GatewayFaults.run_seed(9_004_777).violations, [""; 0]);
+}
+
+/// An open defect. A gateway makes 402% of the calls of a healthy epoch.
+#[test]
+#[should_panic(expected = "calls in period 1")]
+fn gateway_of_four_groups_with_overlapping_faults_stays_within_the_traffic_bound() {
+    let reports = Scenario::Chaos.run_seeds(9_000_848..9_000_849, GroupSet::FOUR);
+    assert_eq!(reports[0].violations, [""; 0]);
+}
+
 #[test]
 fn seed_reproduces_a_run_exactly() {
     for scenario in [Scenario::Raft, Scenario::Chaos] {

@@ -66,24 +66,34 @@ fn stall_of_one_connection_to_each_of_two_groups_leaves_out_no_member() {
     });
 }
 
+/// Returns the violations in an epoch of 30 members, with `link_rate` Mbit/s at each node.
+fn list_violations_at_link_rate(link_rate: f64) -> Vec<String> {
+    let report = run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 30, ..ClusterShape::SMALLEST };
+        let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
+        let cluster = Cluster::start_with_capacity(&world, shape, options);
+        for node in GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group]) {
+            node.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
+        }
+        let epoch = TestConsortium::FIRST_EPOCH;
+        cluster.check_promises(epoch..epoch + 1).await;
+    });
+    report.violations.into_iter().map(|it| format!("link_rate={link_rate}: {it}")).collect()
+}
+
 /// The nodes' links need 4 to 8 s for all uploads, and the seal deadline is 3 s.
 #[test]
 fn uploads_that_outlast_the_seal_deadline_leave_out_no_member() {
-    let list_violations = |link_rate: f64| {
-        let report = run_simulation(0, async |world| {
-            let shape = ClusterShape { member_count: 30, ..ClusterShape::SMALLEST };
-            let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
-            let cluster = Cluster::start_with_capacity(&world, shape, options);
-            for node in GroupSet::THREE.iter().flat_map(|&group| &cluster.nodes[group]) {
-                node.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
-            }
-            let epoch = TestConsortium::FIRST_EPOCH;
-            cluster.check_promises(epoch..epoch + 1).await;
-        });
-        report.violations.into_iter().map(move |it| format!("link_rate={link_rate}: {it}"))
-    };
-    let violations = [85.0, 100.0, 115.0, 150.0].into_par_iter().flat_map_iter(list_violations);
+    let link_rates = [85.0, 100.0, 115.0, 150.0];
+    let violations = link_rates.into_par_iter().flat_map_iter(list_violations_at_link_rate);
     assert_eq!(violations.collect::<Vec<_>>(), [""; 0]);
+}
+
+/// An open defect. The nodes' links need over 10 s for all uploads.
+#[test]
+#[should_panic(expected = "leaves out")]
+fn uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member() {
+    assert_eq!(list_violations_at_link_rate(70.0), [""; 0]);
 }
 
 /// A leader's short restart changes no roster, so only a report of its missing shards gets them sent again.

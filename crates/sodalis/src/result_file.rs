@@ -1,11 +1,13 @@
 //! Reading saved results: JSON objects, each on one line or indented over many.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use sodalis_protocol::ledger::EpochResult;
 
 const READ_BUFFER_BYTES: usize = 1 << 20;
+/// A result with a million hosts has under a tenth of this, also if it is indented.
+const MAX_RESULT_BYTES: usize = 1 << 30;
 
 /// Parses from memory, where `serde_json` is faster than on a reader. It holds the text of one
 /// result at a time, or up to twice that if results span lines.
@@ -13,18 +15,22 @@ pub struct ResultReader<R> {
     input: BufReader<R>,
     /// Whole lines that have been read but not parsed.
     text: String,
+    max_text_bytes: usize,
 }
 
 impl<R: Read> ResultReader<R> {
     pub fn new(input: R) -> Self {
-        Self { input: BufReader::with_capacity(READ_BUFFER_BYTES, input), text: String::new() }
+        let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
+        Self { input, text: String::new(), max_text_bytes: MAX_RESULT_BYTES }
     }
 
     /// Appends lines until `text` has doubled, which keeps repeated parsing linear. Returns
     /// whether there were any.
-    fn read_lines(&mut self) -> io::Result<bool> {
-        let length = self.text.len();
-        while self.text.len() <= 2 * length && self.input.read_line(&mut self.text)? > 0 {}
+    fn read_lines(&mut self) -> anyhow::Result<bool> {
+        let (length, max_length) = (self.text.len(), self.max_text_bytes);
+        ensure!(length < max_length, "it has over {max_length} bytes");
+        let mut input = (&mut self.input).take((max_length - length) as u64);
+        while self.text.len() <= 2 * length && input.read_line(&mut self.text)? > 0 {}
         Ok(self.text.len() > length)
     }
 
@@ -66,6 +72,13 @@ mod tests {
 
     fn read_results(text: &str) -> anyhow::Result<Vec<EpochResult>> {
         ResultReader::new(text.as_bytes()).collect()
+    }
+
+    #[test]
+    fn result_without_an_end_is_refused() {
+        let input = "{\"contributors\": [\"".as_bytes().chain(std::io::repeat(b'm').take(10_000));
+        let mut reader = ResultReader { max_text_bytes: 1000, ..ResultReader::new(input) };
+        assert_eq!(reader.next().unwrap().unwrap_err().to_string(), "it has over 1000 bytes");
     }
 
     #[test]

@@ -110,7 +110,7 @@ impl NodeContext {
         } else if has_stopped && group_millis > timing.get_close_millis(epoch) + limit_millis {
             format!("the entry of epoch {epoch} is overdue{}", self.describe_missing_groups())
         } else if epoch > consortium.get_genesis().next_epoch
-            && timing.get_start_millis(epoch) > group_millis + limit_millis
+            && timing.get_start_millis(epoch) > group_millis.saturating_add(limit_millis)
         {
             format!("the ledger continues at epoch {epoch}, which is in the future")
         } else {

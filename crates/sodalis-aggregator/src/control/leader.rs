@@ -7,8 +7,9 @@ use parking_lot::Mutex;
 use sodalis_consensus::ReplicaStatus;
 use sodalis_protocol::agreement::AgreementRecord;
 use sodalis_protocol::epoch::{
-    EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode, StallDetector, StatementSet,
-    StatementSigner, StatementStore, Timeline, TimelineRecorder, ViewTimers,
+    ArrivalsByEpoch, EvaluationQueue, GroupState, Planner, Record, Roster, RosterNode,
+    StallDetector, StatementSet, StatementSigner, StatementStore, Timeline, TimelineRecorder,
+    ViewTimers,
 };
 use sodalis_protocol::restart::Fence;
 use sodalis_protocol::{Epoch, Name};
@@ -102,21 +103,13 @@ async fn propose_records(
     let mut views = context.liveness.watch_view();
     let mut queue = EvaluationQueue::new();
     let mut view_timers = ViewTimers::new();
+    let mut arrivals = ArrivalsByEpoch::new();
     let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
     let mut delay_detectors = Default::default();
     let mut next_renewal_time = Duration::ZERO;
-    // The previous leader may just have demoted itself.
-    let (mut event_counts, mut event_time) = ([count_certificates(&states.borrow()), 0], None);
     loop {
         let state = states.borrow_and_update().clone();
-        let nodes = state.get_roster(context.group).nodes.iter();
-        let slow_count = nodes.filter(|node| node.slow_resource.is_some()).count();
-        let previous =
-            std::mem::replace(&mut event_counts, [count_certificates(&state), slow_count]);
-        if event_counts[0] > previous[0] || event_counts[1] > previous[1] {
-            event_time = Some(Instant::now());
-        }
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
         let times = context
@@ -131,8 +124,7 @@ async fn propose_records(
             store: &StatementStore::default(),
             unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
             leadership_millis: elected_at.elapsed().as_millis() as u64,
-            millis_since_upload_event: event_time
-                .map_or(u64::MAX, |time| time.elapsed().as_millis() as u64),
+            arrivals: &arrivals,
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
             silent_groups,
@@ -199,7 +191,8 @@ async fn propose_records(
                 last_timeline.send_replace(Some(timeline));
             }
             let plan = planner.create_plan();
-            (queue, view_timers) = (planner.update_queue(), plan.view_timers);
+            (queue, view_timers, arrivals) =
+                (planner.update_queue(), plan.view_timers, plan.arrivals);
             body_fetches.update_tasks(context, &plan.missing_bodies);
             log_view_changes(&plan.records);
             publish_adopted_entries(context, &plan.records);
@@ -221,12 +214,6 @@ async fn propose_records(
             () = sleep(context.compute_time_until_close().clamp(TICK, IDLE_TICK)) => {}
         }
     }
-}
-
-/// Counts the members with a certificate in the epochs that the group has not sealed.
-fn count_certificates(state: &GroupState) -> usize {
-    let unsealed = state.get_open_epochs().values().filter(|open| !open.is_sealed);
-    unsealed.map(|open| open.participation.uploaded.len()).sum()
 }
 
 fn log_view_changes(records: &[Record]) {

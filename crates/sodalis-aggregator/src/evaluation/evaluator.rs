@@ -71,7 +71,7 @@ impl ShardEvaluator {
 
     fn endorse_abort(&self, evaluation: &Evaluation, reason: AbortReason, cause: &str) {
         let ShardId { epoch, shard } = self.shard_id;
-        tracing::error!(%epoch, shard, %reason, cause, "the evaluation failed; voting to abort");
+        tracing::error!(%epoch, shard, %reason, cause, "the evaluation failed; endorsing an abort");
         evaluation.results.endorse_abort(epoch, reason);
     }
 

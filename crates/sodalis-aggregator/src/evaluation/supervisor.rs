@@ -172,7 +172,7 @@ impl Evaluation {
     ) -> Vec<(Epoch, Digest)> {
         let now_millis = self.context.get_group_millis().unwrap_or(0);
         let first_distant_epoch =
-            consortium.get_epoch_at(now_millis + lead_time.as_millis() as u64);
+            consortium.get_epoch_at(now_millis.saturating_add(lead_time.as_millis() as u64));
         let last_open_epoch = state.get_open_epochs().keys().next_back();
         let end = first_distant_epoch.max(last_open_epoch.map_or(Epoch(0), |last| *last + 1));
         let (mut epochs, mut has_late_evaluation) = (Vec::new(), false);

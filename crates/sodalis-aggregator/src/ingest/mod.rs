@@ -98,7 +98,7 @@ impl Ingest {
         } else if !self.context.get_tenure().contains(epoch) {
             "is outside this operator's tenure of its group"
         } else if millis_since_close > vote_deadline_ms {
-            "is past its vote deadline"
+            "is past its endorsement deadline"
         } else if self.context.are_shares_obsolete(state, epoch)
             && !self.context.is_before_seal_deadline(epoch)
         {

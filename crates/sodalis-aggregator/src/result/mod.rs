@@ -124,7 +124,7 @@ impl ResultCollector {
         let mut backoff = self.context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         let retry = async {
             while let Err(error) = attempt().await {
-                tracing::debug!(%epoch, %error, "a step towards the vote failed");
+                tracing::debug!(%epoch, %error, "a step towards the endorsement failed");
                 backoff.wait_before_retry().await;
             }
         };
@@ -171,7 +171,7 @@ impl ResultCollector {
         let (body, body_hash) = match context.host.run_compute(merge).await {
             Ok(merged) => merged,
             Err(error) => {
-                tracing::error!(%epoch, %error, "cannot merge the findings; voting to abort");
+                tracing::error!(%epoch, %error, "cannot merge the findings; endorsing an abort");
                 return self.endorse_abort(epoch, AbortReason::VerificationFailed);
             }
         };

@@ -12,7 +12,7 @@ use sodalis_net::timeouts::{
 };
 use sodalis_protocol::Statement;
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::{GroupState, Placement, RosterNode};
+use sodalis_protocol::epoch::{Placement, RosterNode};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -22,6 +22,8 @@ use crate::replication::{count_durable_copies, write_copies};
 
 /// The shards that one node copies at a time. The others wait if the stall ends.
 pub(super) const MAX_CONCURRENT_COPY_COUNT: usize = 32;
+/// The load allowances that lengthen [`STALLED_SEAL_DELAY`]: 2.4 s with 400 members.
+const SEAL_ALLOWANCE_FACTOR: u32 = 4;
 
 /// Makes a shard durable on the called node, and returns whether that node has it. The attachments are
 /// the components, unless the node is the standby and already has them in its memory.
@@ -50,14 +52,16 @@ fn compute_stall_time(context: &NodeContext, shares: &EpochShares) -> Instant {
     let (state, allowance) = (context.replica.get_state(), context.compute_load_allowance());
     let transfer_time = shares.get_last_transfer_time();
     let open = state.get_open_epochs().get(&shares.epoch);
-    let Some(manifest) = open.and_then(|open| open.manifest.as_ref()) else {
-        return transfer_time + STALLED_SEAL_DELAY + allowance;
-    };
     let timing = context.get_consortium().get_configuration(shares.epoch).timing;
     let endorsement_deadline = Duration::from_millis(timing.vote_deadline_ms);
-    let member_delay = STALLED_EVALUATION_DELAY_PER_MEMBER * manifest.contributors.len() as u32;
-    let stall_time =
-        transfer_time + STALLED_EVALUATION_DELAY + member_delay.min(endorsement_deadline / 3);
+    let stall_time = match open.and_then(|open| open.manifest.as_ref()) {
+        // Among many members, the seal usually waits for a late one.
+        None => transfer_time + STALLED_SEAL_DELAY + SEAL_ALLOWANCE_FACTOR * allowance,
+        Some(manifest) => {
+            let delay = STALLED_EVALUATION_DELAY_PER_MEMBER * manifest.contributors.len() as u32;
+            transfer_time + STALLED_EVALUATION_DELAY + delay.min(endorsement_deadline / 3)
+        }
+    };
     // A large consortium's copies would slow an evaluation that is overloaded, but still advances.
     let step_time = context.progress.find_last_step_time().filter(|_| !allowance.is_zero());
     step_time.map_or(stall_time, |time| {
@@ -72,21 +76,23 @@ impl ShareStore {
         self: Arc<Self>,
         submitted: SubmittedShard,
     ) -> Result<(), CallError> {
+        // A check is repeated while it waits, and must not start a task each time.
+        let mut is_durable = submitted.1.is_durable.clone().lock_owned().await;
+        let epoch = submitted.0.epoch;
+        if self.context.replica.get_state().are_shares_obsolete(epoch) {
+            return Err(CallError::from_unavailability("the epoch is decided"));
+        }
+        if *is_durable {
+            return Ok(());
+        }
+        let shares = self.get_epoch_shares(epoch);
         let replicate = async move {
-            let replication = &submitted.1.replication;
-            let shares = self.get_epoch_shares(submitted.0.epoch);
-            let is_obsolete = |state: &GroupState| state.are_shares_obsolete(submitted.0.epoch);
             tokio::select! {
                 biased;
-                () = self.context.wait_for_state(|state| is_obsolete(state).then_some(())) => {
-                    Err(CallError::from_unavailability("the epoch is decided"))
+                () = shares.obsolescence.cancelled() => {
+                    Err(CallError::from_unavailability("the epoch is decided, or has expired"))
                 }
-                () = shares.deletion.cancelled() => {
-                    Err(CallError::from_unavailability("the epoch's shares were deleted"))
-                }
-                result = replication.get_or_try_init(|| self.write_shard_copies(&submitted)) => {
-                    result.copied()
-                }
+                result = self.write_shard_copies(&submitted) => result.map(|()| *is_durable = true),
             }
         };
         tokio::spawn(replicate).await.map_err(CallError::from_unavailability)?

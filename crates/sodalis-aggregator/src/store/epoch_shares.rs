@@ -35,6 +35,9 @@ pub struct EpochShares {
     creation_time: Instant,
     /// Cancelled once the store has dropped the epoch, so that every other holder does too.
     pub deletion: CancellationToken,
+    /// Cancelled by then, or once the outcome is decided. Thousands of shards wait for it, and would
+    /// wake at every change of the group's state.
+    pub(super) obsolescence: CancellationToken,
 }
 
 #[derive(Default)]
@@ -75,6 +78,7 @@ impl EpochShares {
     pub fn new(consortium: &Consortium, epoch: Epoch) -> Self {
         let configuration = consortium.get_configuration(epoch);
         let (layout, names) = (configuration.create_layout(epoch), configuration.members.keys());
+        let deletion = CancellationToken::new();
         Self {
             epoch,
             configuration_hash: consortium.get_configuration_hash(epoch),
@@ -84,7 +88,8 @@ impl EpochShares {
             rankings: Mutex::default(),
             last_transfer_time: Mutex::new(Instant::now()),
             creation_time: Instant::now(),
-            deletion: CancellationToken::new(),
+            obsolescence: deletion.child_token(),
+            deletion,
             layout,
         }
     }

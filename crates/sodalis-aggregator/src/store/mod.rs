@@ -26,6 +26,7 @@ use prometheus_client::registry::Registry;
 use sodalis_net::timeouts::SHARE_DELETION_INTERVAL;
 use sodalis_net::{CallError, Router};
 use sodalis_protocol::config::ClockKind;
+use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::{Epoch, Statement};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -175,6 +176,8 @@ impl ShareStore {
             };
             let obsolete: Vec<_> = self.epochs.lock().extract_if(.., is_obsolete).collect();
             obsolete.iter().for_each(|(_, shares)| shares.deletion.cancel());
+            (self.epochs.lock().values().filter(|shares| state.are_shares_obsolete(shares.epoch)))
+                .for_each(|shares| shares.obsolescence.cancel());
             let retained_epochs = Vec::from_iter(self.epochs.lock().keys().copied());
             self.files.delete_epochs(|epoch| {
                 context.are_shares_obsolete(&state, epoch) || !retained_epochs.contains(&epoch)
@@ -185,11 +188,16 @@ impl ShareStore {
             }
             let count: usize = self.epochs.lock().values().map(|it| it.count_submissions()).sum();
             self.stored_submissions.set(count as i64);
-            let head_change = context
-                .wait_for_state(|later| (later.get_head() != state.get_head()).then_some(()));
+            let get_progress = |state: &GroupState| {
+                let open_epochs = state.get_open_epochs().values();
+                (state.get_head(), open_epochs.filter(|it| it.is_outcome_decided()).count())
+            };
+            let known = get_progress(&state);
+            let progress =
+                context.wait_for_state(|later| (get_progress(later) != known).then_some(()));
             tokio::select! {
                 biased;
-                () = head_change => {}
+                () = progress => {}
                 _ = context.ticks.wait_for_tick(SHARE_DELETION_INTERVAL) => {}
             }
         }

@@ -12,7 +12,7 @@ use sodalis_sketch::{
     GroupShares, ShardDescriptor, ShardPosition, ShareError, get_component_size,
     list_held_components, open_component,
 };
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::{EpochShares, Origin};
@@ -43,8 +43,8 @@ pub struct CheckedShard {
     pub standby: Mutex<Option<RosterNode>>,
     /// Never set for a file from before a restart, which may not have been synced.
     pub(super) is_synced: AtomicBool,
-    /// Initialized once the shard has its durable copies.
-    pub(super) replication: OnceCell<()>,
+    /// Whether the shard has its durable copies. Locked while they are being made.
+    pub(super) is_durable: Arc<Mutex<bool>>,
     /// When the last attempt to make those copies failed.
     pub(super) copy_failure_time: parking_lot::Mutex<Option<Instant>>,
 }
@@ -96,13 +96,13 @@ impl ShardMetadata {
         } else {
             self.descriptor.check_shares(&position, group.get_index(), blobs)?
         };
-        let (standby, is_synced, replication, copy_failure_time) = Default::default();
+        let (standby, is_synced, is_durable, copy_failure_time) = Default::default();
         Ok(Arc::new(CheckedShard {
             metadata: self,
             shares,
             standby,
             is_synced,
-            replication,
+            is_durable,
             copy_failure_time,
         }))
     }

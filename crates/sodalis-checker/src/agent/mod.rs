@@ -1,5 +1,6 @@
 //! Sends the workload to the collectors of one machine, and records the answers of its gateways.
 
+mod consumer;
 mod observer;
 mod sender;
 
@@ -82,8 +83,9 @@ pub fn run_agent(
         let index = names.iter().position(|name| *name == process.name);
         let index = index.with_context(|| format!("topology.json lacks {}", process.name))?;
         let mut sender = Sender::new(agent.clone(), process, index, options.records_per_second)?;
-        let observer =
-            (process.role == "gateway").then(|| Observer::start_threads(agent.clone(), process));
+        let observer = (process.role == "gateway")
+            .then(|| Observer::start_threads(agent.clone(), process))
+            .transpose()?;
         threads.push(thread::spawn(move || {
             let last_epoch = sender.send_epochs()?;
             observer.map_or(Ok(()), |observer| observer.finish_run(last_epoch))

@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 
 use super::Agent;
-use crate::cluster::Process;
+use super::consumer::Consumer;
+use crate::cluster::{Process, get_expiry_seconds};
 use crate::history::{Endpoint, Entry, Event, Observation, Submission};
 use crate::http::HttpClient;
 
@@ -33,22 +34,27 @@ pub struct Observer {
     is_finished: AtomicBool,
     /// Locked during each poll and the final read, so that the answers are recorded in their order.
     answers: Mutex<BTreeMap<u64, PolledAnswer>>,
+    /// Locked during each poll, so that no list is newer than the final read.
+    consumer: Mutex<Consumer>,
 }
 
 impl Observer {
-    /// Starts the threads that follow the stream and poll the submissions.
-    pub fn start_threads(agent: Arc<Agent>, gateway: &Process) -> Arc<Self> {
+    /// Starts the threads that follow the stream, and poll the submissions and the blocklist.
+    pub fn start_threads(agent: Arc<Agent>, gateway: &Process) -> Result<Arc<Self>> {
+        let expiry_ms = get_expiry_seconds(&gateway.load_config()?) * 1000;
         let observer = Arc::new(Self {
             member: gateway.name.clone(),
             client: HttpClient::new(gateway),
             last_streamed_epoch: AtomicU64::new(agent.first_epoch - 1),
             is_finished: AtomicBool::new(false),
             answers: Mutex::default(),
+            consumer: Mutex::new(Consumer::new(agent.clone(), gateway, expiry_ms)),
             agent,
         });
         observer.spawn_loop(Self::follow_stream);
         observer.spawn_loop(Self::poll_submissions);
-        observer
+        observer.spawn_loop(Self::poll_blocklist);
+        Ok(observer)
     }
 
     /// Waits for the result of `last_epoch`, and reads all results and submissions again.
@@ -61,6 +67,7 @@ impl Observer {
             thread::sleep(POLL_INTERVAL);
         }
         self.is_finished.store(true, Ordering::Relaxed);
+        self.consumer.lock().expect("no poll has panicked").poll_gateway()?;
         let after = self.agent.first_epoch - 1;
         // The check reports the results that a gateway fails to list.
         if let Ok(reader) = self.client.open_stream(&format!("/v1/epochs?after={after}"), after) {
@@ -87,6 +94,14 @@ impl Observer {
                 thread::sleep(POLL_INTERVAL);
             }
         });
+    }
+
+    /// Polls about once an epoch. The random delay spreads the polls over the gateways and the epoch.
+    fn poll_blocklist(&self) -> Result<()> {
+        let epoch_ms = self.agent.workload.epoch_ms;
+        thread::sleep(Duration::from_millis(rand::random_range(0..2 * epoch_ms)));
+        let mut consumer = self.consumer.lock().expect("the final read has not panicked");
+        if self.is_finished.load(Ordering::Relaxed) { Ok(()) } else { consumer.poll_gateway() }
     }
 
     /// Follows one connection. An unreachable gateway is no error.

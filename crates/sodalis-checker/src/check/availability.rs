@@ -1,9 +1,10 @@
 //! P8, the tolerance of a lost minority of each group, and recovery.
 
 use super::excuses::{is_absence_excused, is_failure_excused};
+use super::outages::{Outage, find_outages};
 use super::report::{Promise, Report};
 use super::run::Run;
-use crate::history::Status;
+use crate::history::{Entry, Status};
 
 const RESULT_DEADLINE_MS: u64 = 30_000;
 /// The stream resumes within one default epoch of a majority's return.
@@ -31,11 +32,27 @@ pub fn check_tolerance(run: &Run, report: &mut Report) {
     }
 }
 
+/// Whether `outage` may stop the ledger. While only one of three groups is down, the others fail
+/// each epoch in time, unless they have endorsed a result that needs the third signature.
+fn may_stop_ledger(run: &Run, outage: &Outage, double_outages: &[Outage]) -> bool {
+    let is_awaited = |entry: &Entry| {
+        entry.status != Status::Failed
+            && run.get_close_ms(entry.epoch) <= outage.start_ms
+            && outage.repair_ms <= *run.get_lifetime_ms(entry.epoch).end()
+    };
+    let is_within = |other: &Outage| (outage.start_ms..=outage.end_ms).contains(&other.start_ms);
+    double_outages.iter().any(is_within) || run.list_entries().any(is_awaited)
+}
+
 pub fn check_latency(run: &Run, report: &mut Report) {
+    let double_outages = find_outages(&run.schedule.node_faults, run.consortium, 1);
+    let blocking_outages: Vec<_> = (run.schedule.outages.iter())
+        .filter(|outage| may_stop_ledger(run, outage, &double_outages))
+        .collect();
     for epoch in run.epochs.clone() {
         let close_ms = run.get_close_ms(epoch);
         let mut group_deadline_ms = close_ms + RESULT_DEADLINE_MS;
-        for outage in &run.schedule.outages {
+        for outage in &blocking_outages {
             if outage.start_ms <= group_deadline_ms {
                 group_deadline_ms =
                     group_deadline_ms.max(outage.repair_ms + RESUMPTION_DEADLINE_MS);

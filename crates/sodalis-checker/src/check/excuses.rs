@@ -32,7 +32,7 @@ pub fn is_failure_excused(run: &Run, entry: &Entry) -> bool {
             has_outage
                 && (result_ms >= deadline_ms - MAX_CLOCK_LEAD_MS || may_be_fenced(run, epoch))
         }
-        Some("overload" | "late_configuration") => has_outage,
+        Some("overload") => has_outage,
         Some("lost_shares") => has_outage || may_lose_shares(run, epoch),
         // A majority with old disks may contradict its endorsements.
         Some("disagreement") => exceeds_fault_limit(run, |fault| {

@@ -86,7 +86,11 @@ pub fn check_order(run: &Run, report: &mut Report) {
                         .list_gateway_faults(member, 0..=observation.time_ms)
                         .next()
                         .is_some();
-                if observation.epoch != expected_epoch && !is_restart {
+                let is_after_expired_epochs = endpoint == Endpoint::List
+                    && expected_epoch == first_epoch
+                    && (first_epoch..=run.get_first_retained_epoch(observation.time_ms))
+                        .contains(&observation.epoch);
+                if observation.epoch != expected_epoch && !is_restart && !is_after_expired_epochs {
                     let description =
                         format!("{member} served {} instead on {endpoint:?}", observation.epoch);
                     report.add_violation(Promise::Order, expected_epoch, description);

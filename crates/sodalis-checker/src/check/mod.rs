@@ -1,11 +1,13 @@
 //! Compares a history with the promises.
 
 mod availability;
+mod blocklist;
 mod excuses;
 mod gateway_disk;
 mod ledger;
 mod outages;
 mod receipts;
+mod records;
 mod report;
 mod run;
 mod schedule;
@@ -31,8 +33,10 @@ pub fn check_history(events: &[Event]) -> Result<Report> {
     receipts::check_receipts(&run, &mut report);
     submissions::check_submissions(&run, &mut report);
     submissions::check_contributors(&run, &mut report);
+    records::check_records(&run, events, &mut report);
     window_gaps::check_window_gaps(&run, &mut report);
     sources::check_sources(&run, &mut report);
+    blocklist::check_blocklists(&run, events, &mut report);
     availability::check_tolerance(&run, &mut report);
     availability::check_latency(&run, &mut report);
     availability::check_recovery(&run, &mut report);

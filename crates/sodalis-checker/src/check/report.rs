@@ -19,6 +19,11 @@ pub enum Promise {
     Order,
     /// P8: a result appears within 30 s.
     Latency,
+    /// A gateway's record of a submission is final with its result, explains a partial mark, and
+    /// raises no false alarm.
+    Records,
+    /// A gateway's blocklist and events have exactly the hosts of the unexpired results.
+    Blocklist,
     /// The loss of a minority of each group fails no epoch and leaves out no healthy member.
     Tolerance,
     /// A repaired process or group returns to service by itself.
@@ -44,6 +49,7 @@ pub struct Report {
     /// Prefixes for which both answers were right, because a reporter was partial.
     pub uncertain_prefix_count: usize,
     pub verified_receipt_count: usize,
+    pub checked_list_count: usize,
     pub summary: String,
 }
 
@@ -73,6 +79,7 @@ impl fmt::Display for Report {
             self.required_prefix_count, self.forbidden_prefix_count, self.uncertain_prefix_count
         )?;
         writeln!(formatter, "verified receipts: {}", self.verified_receipt_count)?;
+        writeln!(formatter, "checked blocklists: {}", self.checked_list_count)?;
         write!(formatter, "violations: {}", self.violations.len())
     }
 }

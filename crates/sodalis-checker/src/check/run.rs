@@ -88,7 +88,7 @@ impl<'a> Run<'a> {
                     last_epochs.insert(member, *last_epoch);
                 }
                 Event::Start { .. } => streamed_members.clear(),
-                Event::Fault(_) | Event::Usage(_) | Event::MissedWindow { .. } => {}
+                _ => {}
             }
         }
         for Observation { epoch, digest, .. } in run.observations.values().flatten() {
@@ -119,6 +119,12 @@ impl<'a> Run<'a> {
 
     pub fn get_upload_ms(&self, epoch: u64) -> u64 {
         self.get_close_ms(epoch) + UPLOAD_OFFSET_MS
+    }
+
+    /// Returns the first epoch of the run that a gateway must still have at `time_ms`.
+    pub fn get_first_retained_epoch(&self, time_ms: u64) -> u64 {
+        let start_ms = time_ms.saturating_sub(self.consortium.retention_ms.unwrap_or(u64::MAX));
+        start_ms.div_ceil(self.workload.epoch_ms).max(*self.epochs.start())
     }
 
     /// Returns the time from the epoch's start until its result reached the first gateway.

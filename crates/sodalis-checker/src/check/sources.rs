@@ -197,9 +197,11 @@ fn check_attributes(entry: &Entry, votes: &HashMap<IpNet, Votes>, report: &mut R
     let wrong_source = entry.sources.iter().find_map(|source| {
         let votes = votes.get(&source.prefix)?;
         let (lower_bound, upper_bound) = votes.get_bounds();
+        let role = if votes.kind == "flood" { "flooder" } else { "scanner" };
         let is_right = (compute_band(lower_bound)..=compute_band(upper_bound))
             .contains(&source.min_members)
             && source.kinds == [votes.kind]
+            && source.host_roles == vec![[role]; source.hosts.len()]
             && source.hosts.iter().all(|host| source.prefix.contains(host));
         (!is_right).then(|| {
             format!("{source:?} had {lower_bound} to {upper_bound} {} reports", votes.kind)

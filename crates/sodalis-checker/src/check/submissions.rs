@@ -8,7 +8,7 @@ use super::report::{Promise, Report};
 use super::run::Run;
 use super::unacknowledged::is_unacknowledged_loss;
 use crate::cluster::QUORUM;
-use crate::history::{Endpoint, Entry, Progress, Status, Submission};
+use crate::history::{Endpoint, Entry, FaultKind, Progress, Status, Submission};
 
 pub fn check_submissions(run: &Run, report: &mut Report) {
     for (&(epoch, member), answers) in &run.submissions {
@@ -128,6 +128,7 @@ fn is_missing_on_intact_disk(run: &Run, history: &RecordHistory, answers: &[&Sub
     let last_listed = observations.rev().find(|observation| observation.endpoint == Endpoint::List);
     let Some(read_ms) = last_listed.map(|observation| observation.time_ms) else { return false };
     run.epochs.contains(&last_answer.epoch)
+        && last_answer.epoch >= run.get_first_retained_epoch(read_ms)
         && last_answer.time_ms < read_ms
         && !history.find_loss_since(last_answer, read_ms).record
 }
@@ -162,7 +163,8 @@ pub fn check_contributors(run: &Run, report: &mut Report) {
         }
         let has_wrong_time = may_have_wrong_time(run, epoch);
         for member in &entry.partial_contributors {
-            let is_healthy = run.is_member_healthy(member, epoch)
+            let mut faults = run.schedule.list_member_faults(member, run.get_lifetime_ms(epoch));
+            let is_healthy = faults.all(|fault| fault.kind == FaultKind::FullDisk)
                 && !has_wrong_time
                 && !has_unconfirmed_step(run, member, epoch);
             if !entry.contributors.contains(member) || is_healthy {

@@ -43,9 +43,7 @@ pub fn summarize_usage(events: &[Event]) -> String {
         add_line("descriptors", &|usage| usage.descriptor_count);
         let names: BTreeSet<_> = samples.iter().flat_map(|usage| usage.disk_kib.keys()).collect();
         for name in names {
-            add_line(&format!("MiB of {name}"), &|usage| {
-                usage.disk_kib.get(name).unwrap_or(&0) >> 10
-            });
+            add_line(&format!("KiB of {name}"), &|usage| *usage.disk_kib.get(name).unwrap_or(&0));
         }
     }
     text
@@ -65,12 +63,12 @@ mod tests {
                 pid: if minute < 16 { 1 } else { 2 },
                 resident_kib: minute << 10,
                 descriptor_count: if minute == 7 { 900 } else { 30 },
-                disk_kib: [("raft".into(), 2048), ("lock".into(), 4)].into(),
+                disk_kib: [("raft".into(), 2048), ("lock".into(), 0)].into(),
             })
         });
         let expected = "a1 resident MiB, every 5 minutes: [2, 7, 12, 15]\n\
             a1 descriptors, every 5 minutes: [30, 30, 30, 30]\n\
-            a1 MiB of raft, every 5 minutes: [2, 2, 2, 2]\n";
+            a1 KiB of raft, every 5 minutes: [2048, 2048, 2048, 2048]\n";
         assert_eq!(summarize_usage(&samples.collect::<Vec<_>>()), expected);
     }
 }

@@ -19,15 +19,13 @@ use super::disk::fill_disk;
 use super::machine::run_command;
 use super::plan::{HostFault, plan_faults};
 use super::process::{ChildGuard, ManagedProcess, wait_until};
-use super::usage::sample_usage;
-use super::verify_ledgers;
+use super::usage::record_usage;
+use super::{check_long_lived_names, verify_ledgers};
 use crate::agent::{TrafficOptions, run_agent};
 use crate::cluster::Cluster;
 use crate::history::{Event, Fault, FaultKind, Recorder};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
-/// Not a multiple of the epoch, so that the samples cover all of its phases.
-const USAGE_INTERVAL_MS: u64 = 7000;
 /// How long the process outlives the run, so that the other machines get their last result.
 const SHUTDOWN_DELAY: Duration = Duration::from_secs(60);
 const CLOCK_JUMPS_SECONDS: [i64; 4] = [3600, -3600, 7, -7];
@@ -82,13 +80,10 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
     let [process] = &cluster.processes[..] else {
         bail!("{} has {} processes, expected 1", options.host, cluster.processes.len());
     };
-    for name in &options.long_lived {
-        let mut names = cluster.assignments.iter().map(|assignment| &assignment.name);
-        ensure!(names.any(|known| known == name), "--long-lived names {name}, which is no process");
-    }
-    let is_long_lived = options.long_lived.contains(&process.name);
+    check_long_lived_names(&options.long_lived, &cluster)?;
     let mut managed =
         ManagedProcess::new(process.clone(), process.data_dir.with_file_name(""), None, None);
+    managed.is_long_lived = options.long_lived.contains(&process.name);
     managed.save_initial_disk(&recorder)?;
     if let Some(start_ms) = power_loss_ms {
         recorder.record_event(&Event::Fault(Fault {
@@ -113,15 +108,7 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
         let mut threads = vec![
             scope.spawn(|| run_agent(directory, traffic, start_ms, &stop_file, recorder.clone())),
             scope.spawn(|| {
-                while !stop_file.exists() {
-                    let time_ms = recorder.get_time_ms();
-                    if let Some(usage) = sample_usage(process, pid.load(Ordering::Relaxed), time_ms)
-                    {
-                        recorder.record_event(&Event::Usage(usage))?;
-                    }
-                    recorder.sleep_until(time_ms + USAGE_INTERVAL_MS);
-                }
-                Ok(())
+                record_usage(process, || pid.load(Ordering::Relaxed), &stop_file, &recorder)
             }),
         ];
         for (index, fault) in faults.iter().enumerate() {
@@ -131,7 +118,7 @@ pub fn run_host(options: &HostOptions) -> Result<()> {
             }
         }
         let result = faults.iter().try_for_each(|fault| {
-            apply_fault(&mut managed, fault, is_long_lived, &recorder)
+            apply_fault(&mut managed, fault, &recorder)
                 .inspect_err(|error| eprintln!("the faults end here: {error:#}"))?;
             pid.store(managed.process.pid, Ordering::Relaxed);
             Ok(())
@@ -174,12 +161,7 @@ fn start_supervisor(options: &HostOptions) -> Result<ChildGuard> {
 }
 
 /// Applies and records `fault`, if `managed` is its target.
-fn apply_fault(
-    managed: &mut ManagedProcess,
-    fault: &HostFault,
-    is_long_lived: bool,
-    recorder: &Recorder,
-) -> Result<()> {
+fn apply_fault(managed: &mut ManagedProcess, fault: &HostFault, recorder: &Recorder) -> Result<()> {
     let HostFault { kind, target, interval_ms, .. } = fault;
     recorder.sleep_until(interval_ms.start);
     let is_target = match (kind, &managed.process.group) {
@@ -198,9 +180,6 @@ fn apply_fault(
         }
         FaultKind::FullDisk => {
             fill_disk(&managed.process.data_dir.with_file_name(""), interval_ms.end, recorder)?;
-        }
-        _ if is_long_lived && kind.stops_process() => {
-            return managed.inject_fault(FaultKind::Pause, interval_ms.end, recorder);
         }
         _ if !fault.cut_links.is_empty() => recorder.sleep_until(interval_ms.end),
         _ => return managed.inject_fault(*kind, interval_ms.end, recorder),

@@ -13,6 +13,7 @@ mod new_version;
 mod plan;
 pub mod power_loss;
 mod process;
+mod reload;
 mod result_stall;
 mod rounds;
 pub mod sync_stall;
@@ -32,7 +33,7 @@ use rand::rngs::StdRng;
 
 use crate::agent::{TrafficOptions, run_agent};
 use crate::cluster::{Cluster, list_group_names};
-use crate::history::{Event, Recorder, load_events};
+use crate::history::{Entry, Event, Recorder, load_events};
 use crate::http::HttpClient;
 use groups::GroupOption;
 use new_version::Operators;
@@ -40,6 +41,7 @@ use power_loss::SyncRecorder;
 use process::{ChildGuard, ManagedProcess, wait_until};
 use rounds::Driver;
 pub use rounds::Round;
+use usage::record_usage;
 
 const FOUR_GROUP_ROUNDS: &str = "group,group,leaders,group,members,group-and-leader,nodes,group,group,gateway,group-and-leader,majority";
 const NAMESPACE_ROUNDS: &str = "node-machines,all-machines,node-machines,all-machines,leaders,\
@@ -89,6 +91,9 @@ pub struct RunOptions {
     /// The delay of every packet between two machines, which excuses nothing
     #[arg(long, default_value_t = 0, requires = "namespaces")]
     pub link_delay_ms: u64,
+    /// Processes that are paused instead of ended, and whose memory, descriptors and disk are sampled
+    #[arg(long, value_delimiter = ',')]
+    pub long_lived: Vec<String>,
     /// Options for `sodalis cluster up`, or for `cluster init` with `--namespaces`
     #[arg(last = true)]
     pub cluster_arguments: Vec<String>,
@@ -98,7 +103,7 @@ pub struct RunOptions {
 pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
     ensure!(
         options.namespaces || !options.rounds.iter().any(|round| round.needs_namespaces()),
-        "the rounds node-machines, all-machines, site, blackout, link-delays, distant-clocks, clocks-ahead, new-version and group-and-version need --namespaces"
+        "the rounds node-machines, all-machines, site, blackout, link-delays, distant-clocks, clocks-ahead, new-version, degraded-group, group-and-nodes, group-and-reload and group-and-version need --namespaces"
     );
     ensure!(
         options.fault_library.is_some()
@@ -131,6 +136,10 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         (Some(supervisor), processes)
     };
     let cluster = Cluster::load_directory(&cluster_directory)?;
+    check_long_lived_names(&options.long_lived, &cluster)?;
+    for managed in &mut processes {
+        managed.is_long_lived = options.long_lived.contains(&managed.process.name);
+    }
     let history_path = options.dir.join("history.jsonl");
     let recorder = Arc::new(Recorder::open_file(&history_path)?);
     processes.iter_mut().try_for_each(|process| process.save_initial_disk(&recorder))?;
@@ -145,12 +154,14 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         group_names: list_group_names(&cluster.assignments),
         node_fault_count: 0,
         group_fault_count: 0,
+        degraded_group_count: 0,
         next_group_index: 0,
         operators: Operators {
             binary: options.sodalis.clone(),
             cluster_directory: cluster_directory.clone(),
         },
         has_machines: options.namespaces,
+        has_fault_library: options.fault_library.is_some(),
     };
     let stop_file = options.dir.join("stop");
     let start_ms = recorder.get_time_ms() + cluster.epoch_ms;
@@ -159,6 +170,12 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         let agent = scope.spawn(|| {
             run_agent(&cluster_directory, &traffic, start_ms, &stop_file, recorder.clone())
         });
+        let samplers: Vec<_> = (cluster.processes.iter())
+            .filter(|process| options.long_lived.contains(&process.name))
+            .map(|process| {
+                scope.spawn(|| record_usage(process, || process.pid, &stop_file, &recorder))
+            })
+            .collect();
         recorder.sleep_until(start_ms + 2 * cluster.epoch_ms);
         let result = options
             .rounds
@@ -168,14 +185,23 @@ pub fn run_faults(options: &RunOptions) -> Result<Vec<Event>> {
         // The last epoch starts after the last fault.
         recorder.sleep_until(recorder.get_time_ms() + cluster.epoch_ms);
         File::create(&stop_file)?;
-        result.and(agent.join().expect("agent panicked"))
+        let threads = samplers.into_iter().chain([agent]);
+        threads.map(|thread| thread.join().expect("thread panicked")).fold(result, Result::and)
     })?;
     driver.processes.iter().try_for_each(ManagedProcess::ensure_running)?;
     verify_ledgers(&options.sodalis, &cluster, &cluster_directory)?;
     load_events(&history_path)
 }
 
-/// Runs `sodalis verify` on the whole ledger of each gateway on this machine.
+fn check_long_lived_names(names: &[String], cluster: &Cluster) -> Result<()> {
+    for name in names {
+        let is_known = cluster.assignments.iter().any(|assignment| assignment.name == *name);
+        ensure!(is_known, "--long-lived names {name}, which is no process");
+    }
+    Ok(())
+}
+
+/// Runs `sodalis verify` on all retained results of each gateway on this machine.
 fn verify_ledgers(binary: &Path, cluster: &Cluster, directory: &Path) -> Result<()> {
     let ledger_path = directory.join("ledger.jsonl");
     for gateway in cluster.list_gateways() {
@@ -187,6 +213,12 @@ fn verify_ledgers(binary: &Path, cluster: &Cluster, directory: &Path) -> Result<
             .unwrap_or_else(|| directory.join("consortium.toml"));
         let mut command = Command::new(binary);
         command.arg("verify").arg(&ledger_path).arg("--consortium").arg(consortium_path);
+        if cluster.consortium.retention_ms.is_some() {
+            // `check_order` reports a list that starts too late.
+            let text = fs::read_to_string(&ledger_path)?;
+            let first: Entry = serde_json::from_str(text.lines().next().unwrap_or_default())?;
+            command.arg(format!("--first-epoch={}", first.epoch));
+        }
         let output = command.output()?;
         ensure!(output.status.success(), "the ledger of {} is invalid: {output:?}", gateway.name);
     }

@@ -68,6 +68,8 @@ pub struct ManagedProcess {
     child: Option<ChildGuard>,
     machine: Option<Machine>,
     pub sync_recorder: Option<SyncRecorder>,
+    /// If set, the process is paused by every fault that would end it.
+    pub is_long_lived: bool,
     /// When the copy for `OldDisk` faults was complete.
     copy_ms: Option<u64>,
     /// The kind and start time of the fault that is not repaired yet.
@@ -89,6 +91,7 @@ impl ManagedProcess {
             child: None,
             machine,
             sync_recorder,
+            is_long_lived: false,
             copy_ms: None,
             active_fault: None,
         }
@@ -176,6 +179,7 @@ impl ManagedProcess {
     /// Pauses the process, or ends it and damages its disk, until `repair_fault` is called.
     pub fn start_fault(&mut self, kind: FaultKind, recorder: &Recorder) -> Result<()> {
         self.ensure_running()?;
+        let kind = if self.is_long_lived { FaultKind::Pause } else { kind };
         self.active_fault = Some((kind, recorder.get_time_ms()));
         match (kind, &mut self.machine) {
             (FaultKind::Pause, _) => self.send_signal(Signal::SIGSTOP),

@@ -56,6 +56,18 @@ pub enum Round {
     GroupAndLeader,
     /// The same as `group`, and the other three operators submit a configuration version meanwhile
     GroupAndVersion,
+    /// The same as `group`, with the faults of `members` around the same close
+    GroupAndMembers,
+    /// The same as `group`, with the faults of `node-machines` in the other groups
+    GroupAndNodes,
+    /// The same as `group`. Every gateway reloads a changed file meanwhile, one of them on a full disk
+    GroupAndReload,
+    /// All nodes of one group have a slow or lossy link, too little CPU time, a full or corrupt disk, or
+    /// wrong clocks. With `--fault-library`, also a slow or hung disk
+    DegradedGroup,
+    /// Kills, stops or pauses two groups, which keep their disks. With `--namespaces`, also cuts off
+    /// their sites or cuts their power
+    TwoGroups,
     /// Has one gateway upload after the seal, and stalls the sync of the result until it has an answer
     Stragglers,
     /// Cuts the power of all nodes, between the receipts and the result
@@ -94,6 +106,7 @@ impl Round {
         use Round::{AllMachines, Blackout, LinkDelays, NewVersion, NodeMachines, Site};
         matches!(self, NodeMachines | AllMachines | Site | Blackout | LinkDelays | NewVersion)
             || matches!(self, Self::DistantClocks | Self::ClocksAhead | Self::GroupAndVersion)
+            || matches!(self, Self::GroupAndNodes | Self::GroupAndReload | Self::DegradedGroup)
     }
 }
 
@@ -114,9 +127,11 @@ pub struct Driver {
     pub group_names: Vec<&'static str>,
     pub node_fault_count: usize,
     pub group_fault_count: usize,
+    pub degraded_group_count: usize,
     pub next_group_index: usize,
     pub operators: Operators,
     pub has_machines: bool,
+    pub has_fault_library: bool,
 }
 
 impl Driver {
@@ -145,7 +160,7 @@ impl Driver {
                 let kind = PROCESS_FAULTS.into_iter().choose_multiple(&mut self.random, 1);
                 create_faults(gateway, &kind, interval_ms)
             }
-            Round::Members => self.plan_members(),
+            Round::Members => self.plan_members(self.get_close_after_lead_ms()),
             Round::LateSlot => {
                 let close_ms = close_ms + self.epoch_ms;
                 let gateways = gateways.into_iter().take(MEMBER_FAULT_COUNT);
@@ -170,6 +185,17 @@ impl Driver {
             }
             Round::GroupAndLeader => self.plan_group_and_leader(&groups, close_ms)?,
             Round::GroupAndVersion => return self.run_group_and_version(&groups, close_ms),
+            Round::GroupAndMembers => {
+                let close_ms = self.get_close_after_lead_ms();
+                let interval_ms = self.choose_interval(Round::Group, close_ms);
+                let mut faults = self.plan_group_fault(&groups, interval_ms);
+                faults.extend(self.plan_members(close_ms));
+                faults
+            }
+            Round::GroupAndNodes => self.plan_group_and_nodes(&groups, close_ms),
+            Round::GroupAndReload => return self.run_group_and_reload(&groups, close_ms),
+            Round::DegradedGroup => self.plan_degraded_group(&groups, close_ms),
+            Round::TwoGroups => self.plan_two_groups(&groups, close_ms),
             Round::NodeMachines => {
                 let interval_ms = self.choose_interval(round, close_ms);
                 self.plan_node_machines(&groups, interval_ms)
@@ -262,8 +288,12 @@ impl Driver {
         })
     }
 
-    fn plan_members(&mut self) -> BTreeMap<usize, PlannedFault> {
-        let close_ms = (self.recorder.get_time_ms() + MAX_LEAD_MS).next_multiple_of(self.epoch_ms);
+    /// Returns the first close that a fault can still precede by `MAX_LEAD_MS`.
+    fn get_close_after_lead_ms(&self) -> u64 {
+        (self.recorder.get_time_ms() + MAX_LEAD_MS).next_multiple_of(self.epoch_ms)
+    }
+
+    fn plan_members(&mut self, close_ms: u64) -> BTreeMap<usize, PlannedFault> {
         let machine_faults: &[_] = if self.has_machines { &MACHINE_FAULTS } else { &[] };
         let kinds = [&PROCESS_FAULTS[..], &DELAY_FAULTS, machine_faults].concat();
         let indices = self.choose_member_processes();

@@ -4,11 +4,38 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use anyhow::Result;
+
 use crate::cluster::Process;
-use crate::history::Usage;
+use crate::history::{Event, Recorder, Usage};
+
+/// Not a multiple of the epoch, so that the samples cover all of its phases.
+const USAGE_INTERVAL_MS: u64 = 7000;
+const STOP_POLL_INTERVAL_MS: u64 = 100;
+
+/// Records the usage of `process`, whose current id `get_pid` returns, until `stop_file` exists.
+pub fn record_usage(
+    process: &Process,
+    get_pid: impl Fn() -> i32,
+    stop_file: &Path,
+    recorder: &Recorder,
+) -> Result<()> {
+    let mut sample_ms = 0;
+    while !stop_file.exists() {
+        let time_ms = recorder.get_time_ms();
+        if time_ms >= sample_ms + USAGE_INTERVAL_MS {
+            sample_ms = time_ms;
+            if let Some(usage) = sample_usage(process, get_pid(), time_ms) {
+                recorder.record_event(&Event::Usage(usage))?;
+            }
+        }
+        recorder.sleep_until(time_ms + STOP_POLL_INTERVAL_MS);
+    }
+    Ok(())
+}
 
 /// Returns `None` if `pid` has ended.
-pub fn sample_usage(process: &Process, pid: i32, time_ms: u64) -> Option<Usage> {
+fn sample_usage(process: &Process, pid: i32, time_ms: u64) -> Option<Usage> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let resident_text = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     let entries = fs::read_dir(&process.data_dir).ok()?.flatten();

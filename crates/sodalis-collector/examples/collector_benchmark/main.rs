@@ -2,6 +2,9 @@
 //!
 //! `cargo run --release -p sodalis-collector --example collector_benchmark -- --help`
 
+#[path = "../../../sodalis/src/allocator.rs"]
+#[expect(dead_code, reason = "only a node prefaults its heap")]
+mod allocator;
 mod receiver;
 mod server;
 
@@ -16,10 +19,6 @@ use sodalis_generator::{
 };
 
 use crate::receiver::{Receiver, ReceiverKind};
-
-/// The allocator of `sodalis`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EPOCH_SECONDS: u32 = 10;
 

@@ -68,8 +68,6 @@ impl Receiver {
         } else {
             command = Command::new(std::env::current_exe()?);
             command.args(["--serve", &kind.to_string()]).stdin(Stdio::piped());
-            // A gateway keeps its freed pages too.
-            command.env("MIMALLOC_PURGE_DELAY", "-1");
         }
         let mut child = match spawn_on_cpus(command.stdout(Stdio::piped()), cpus) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),

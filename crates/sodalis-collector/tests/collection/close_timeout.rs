@@ -156,7 +156,25 @@ async fn collector_that_stops_with_a_backlog_names_the_member() {
         drop(task);
     };
     let flooded_epoch = run_epoch(&gateway, &uplink, 3, 200 * PROBES_PER_MBIT, (0, &|_| {}));
-    let ((_, causes), ()) = tokio::join!(flooded_epoch, stop_collector);
+    let ((_, mut causes), ()) = tokio::join!(flooded_epoch, stop_collector);
+    // The flood exceeds the link. The secret backlog that raises the link's rate decides whether the
+    // first subsampled batch arrives before the stop.
+    causes.pop_if(|cause| *cause == QueueFull);
+    assert_eq!(causes, [CollectorUnreachable]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collector_that_stops_during_a_burst_at_the_close_is_only_unreachable() {
+    let (gateway, uplink, task) = start_link(100, 0).await;
+    let close_delay = BATCH_INTERVAL * BATCH_COUNT as u32;
+    let stop_collector = async {
+        sleep(close_delay + Duration::from_millis(420)).await;
+        drop(task);
+    };
+    let burst = timeout(close_delay + CLOSE_TIMEOUT, run_burst(&gateway, &uplink, 3, 1_000_000));
+    let (result, ()) = tokio::join!(burst, stop_collector);
+    let (missing_count, causes) = result.expect("the close must end within CLOSE_TIMEOUT");
+    assert!(missing_count > 0, "the collector had no backlog");
     assert_eq!(causes, [CollectorUnreachable]);
 }
 
@@ -177,13 +195,13 @@ async fn start_link(
 }
 
 /// Runs epoch `index`, whose last instant has `probe_count` probes, and waits for its report without
-/// a timeout. Returns the number of missing probes, and whether the member is partial.
+/// a timeout. Returns the number of missing probes, and the losses.
 async fn run_burst(
     gateway: &TestGateway,
     uplink: &Uplink,
     index: u64,
     probe_count: usize,
-) -> (usize, bool) {
+) -> (usize, Vec<LossCause>) {
     let epoch = FIRST_EPOCH + index;
     sleep(BATCH_INTERVAL * BATCH_COUNT as u32).await;
     push_probes(uplink, epoch, probe_count);
@@ -191,7 +209,7 @@ async fn run_burst(
     sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch + 1));
     let mut causes = gateway.list_loss_causes(epoch).await;
     causes.retain(|cause| ![WindowGap, GatewayStarted].contains(cause));
-    (probe_count - gateway.intake.get_status().evidence.probe_count as usize, is_partial(&causes))
+    (probe_count - gateway.intake.get_status().evidence.probe_count as usize, causes)
 }
 
 /// The first source that a report lacks would show a prober how many other counts preceded it.
@@ -200,7 +218,8 @@ async fn close_does_not_truncate_a_backlog_on_a_working_link() {
     for (rate, delay_millis) in [(41, 0), (41, 250), (41, 450), (60, 100), (100, 20)] {
         let (gateway, uplink, _task) = start_link(rate, delay_millis).await;
         for index in 3..9 {
-            let actual = run_burst(&gateway, &uplink, index, 1_000_000).await;
+            let (missing_count, causes) = run_burst(&gateway, &uplink, index, 1_000_000).await;
+            let actual = (missing_count, is_partial(&causes));
             assert_eq!(actual, (0, false), "rate={rate} delay_millis={delay_millis} index={index}");
         }
     }
@@ -211,9 +230,9 @@ async fn partial_mark_on_a_delayed_link_does_not_depend_on_the_backlog() {
     for delay_millis in (350..1000).step_by(100) {
         for (rate, probe_count) in [(41, 0), (41, 15_000), (41, 200_000), (1000, 200_000)] {
             let (gateway, uplink, _task) = start_link(rate, delay_millis).await;
-            let (_, is_partial) = run_burst(&gateway, &uplink, 3, probe_count).await;
+            let (_, causes) = run_burst(&gateway, &uplink, 3, probe_count).await;
             let link = format!("rate={rate} delay_millis={delay_millis}");
-            assert_eq!(is_partial, delay_millis > 800, "{link} probe_count={probe_count}");
+            assert_eq!(is_partial(&causes), delay_millis > 800, "{link} probe_count={probe_count}");
         }
     }
 }
@@ -224,7 +243,7 @@ async fn partial_mark_on_a_delayed_link_does_not_depend_on_the_backlog() {
 async fn raised_rate_on_a_narrow_delayed_link_makes_no_member_partial() {
     let (gateway, uplink, _task) = start_link(41, 750).await;
     for index in 3..30 {
-        let (_, is_partial) = run_burst(&gateway, &uplink, index, 200_000).await;
-        assert!(!is_partial, "a flood makes the member partial: index={index}");
+        let (_, causes) = run_burst(&gateway, &uplink, index, 200_000).await;
+        assert!(!is_partial(&causes), "a flood makes the member partial: index={index}");
     }
 }

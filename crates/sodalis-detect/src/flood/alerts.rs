@@ -9,7 +9,9 @@ use sodalis_sketch::{FlagSet, Vector};
 
 use super::buckets::Buckets;
 use super::classify::Purpose;
-use super::destinations::{Destinations, Surge, Surges};
+use super::destinations::{Destinations, Surge};
+use super::light_senders::LightSenders;
+use super::partition::EpochContext;
 use super::senders::Senders;
 use super::traffic_key::{Destination, TrafficKey};
 use super::verdicts::MIN_GROWTH;
@@ -28,7 +30,7 @@ pub struct LargeSurges {
 impl LargeSurges {
     pub fn from_senders<F: AddressFamily>(
         partitions: &[Senders<F>],
-        surges: &Surges,
+        &EpochContext { surges, rules, .. }: &EpochContext<F>,
         destinations: &Destinations,
     ) -> Self {
         let is_large = |(key, surge): &(&TrafficKey, &Surge)| {
@@ -44,21 +46,28 @@ impl LargeSurges {
             }
             for sender in senders {
                 let is_usual = sender.growth > 0.0 && sender.growth <= MIN_GROWTH;
-                for row in &rows[sender.rows.clone()] {
-                    let is_connection =
-                        row.purpose == Purpose::Segment && sender.mixed_samples > 0.0;
-                    if is_usual || sender.carries_data || is_connection {
-                        parts.entry(row.get_key()).and_modify(|[it, _]| row.add_to_buckets(it));
-                    }
-                }
+                LightSenders::Hosts.visit_rows(
+                    &rows[sender.rows.clone()],
+                    rules,
+                    |row, is_light| {
+                        let is_connection =
+                            row.purpose == Purpose::Segment && sender.mixed_samples > 0.0;
+                        if !is_light && (is_usual || sender.carries_data || is_connection) {
+                            parts.entry(row.get_key()).and_modify(|[it, _]| row.add_to_buckets(it));
+                        }
+                    },
+                );
             }
         }
         let mut large = Self::default();
         for (key, parts) in parts {
             let Some(buckets) = destinations.get_buckets(key) else { continue };
             let threshold = surges.by_key[&key].threshold;
-            let [is_flooded, is_spoofed] = parts
-                .map(|part| buckets.find_peak_without(&part).get_fraction_of(threshold) >= 1.0);
+            let [is_flooded, is_spoofed] = std::array::from_fn(|index| {
+                let baseline = destinations.get_baseline(key.to_part(LightSenders::ALL[index]));
+                (buckets.find_peak_without(&parts[index]) - baseline).get_fraction_of(threshold)
+                    >= 1.0
+            });
             large.flooded.extend(is_flooded.then_some(key));
             // The light senders of a reflection vector are reflectors, whose addresses are real.
             let is_direct = key.get_vector().is_some_and(|vector| !vector.is_reflection());

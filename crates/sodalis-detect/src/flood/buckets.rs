@@ -152,8 +152,9 @@ impl Buckets {
         self.earlier.drain(retained_count.min(self.earlier.len())..).rev()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.arrived.is_empty() && self.earlier.iter().all(|volume| volume.packets == 0.0)
+    /// Returns whether any closed epoch has more packets or bytes than `limit`.
+    pub fn exceeds_volume(&self, limit: Volume) -> bool {
+        self.earlier.iter().any(|it| it.packets > limit.packets || it.bytes > limit.bytes)
     }
 }
 

@@ -14,11 +14,13 @@ use crate::settings::{Rules, Structure};
 
 /// The memory of one contact in a hash table that has just doubled.
 const CONTACT_BYTES: usize = 12;
+/// Set in the contacts of servers. They are many, and a collision with one would excuse any suspect.
+const IS_SERVER: u32 = 1 << 31;
 
 /// Returns the contact of the server `host`.
 #[inline(always)]
 pub fn hash_server(host: u64) -> u32 {
-    hash_peer(host, u64::MAX)
+    hash_peer(host, u64::MAX) | IS_SERVER
 }
 
 /// Returns the contact of `host` and the member's prefix at `own_prefix`. Collectors and the gateway
@@ -26,7 +28,7 @@ pub fn hash_server(host: u64) -> u32 {
 #[inline(always)]
 pub fn hash_peer(host: u64, own_prefix: u64) -> u32 {
     let mixed = host.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ own_prefix;
-    ((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) as u32
+    ((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 33) as u32
 }
 
 /// Returns whether the outbound `record` is a request or data. A flood's victim sends the other

@@ -92,7 +92,8 @@ impl Crowds {
             let [clients, other_suspects, other_services] =
                 [traffic.clients, traffic.other_suspects, traffic.other_services]
                     .map(|buckets| buckets.find_peak().packets);
-            let crowd = surges.by_key.get(&key)?.excess.packets - other_suspects - clients;
+            let surge = surges.by_key.get(&key)?;
+            let crowd = surge.excess.packets - surge.rejected_packets - other_suspects - clients;
             let min_crowd = MIN_CROWD_FRACTION * clients;
             (crowd >= min_crowd).then_some((key, crowd - other_services >= min_crowd))
         };

@@ -7,6 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, UsualArrivals, Volume};
 use super::classify::Purpose;
+use super::light_senders::LightSenders;
 use super::row::{FloodRow, FlowKind, sum_samples};
 use super::traffic_key::{Destination, TrafficKey};
 use crate::address::AddressFamily;
@@ -21,8 +22,11 @@ const MIN_ADDRESS_SURGE: f32 = 1.0 / 2.0;
 const MIN_SPREAD_SURGE: f32 = 1.0 / 2.0;
 /// The traffic of a prefix, in thresholds, from which its addresses are counted too.
 const MIN_BUSY_PREFIX: f32 = 1.0 / 8.0;
-/// The largest part of itself by which a baseline falls in one time constant, so that it outlasts a pause.
-const MAX_FALL: f32 = 1.0 / 8.0;
+/// A baseline follows a drop of up to this many thresholds with its time constant, and the rest of the drop
+/// with [`SLOW_FALL_WEIGHT`] times that speed, so that it outlasts a pause. If the fall depended on the
+/// baseline itself, a prober could raise the baseline and measure the ordinary rate by the fall.
+const MAX_FAST_FALL: f32 = 1.0 / 4.0;
+const SLOW_FALL_WEIGHT: f32 = 1.0 / 8.0;
 /// The weight of a higher value in [`UsualArrivals`].
 const ARRIVAL_RISE_WEIGHT: f32 = 1.0 / 4.0;
 /// The most by which a baseline rises in one time constant, in thresholds, while a flood has
@@ -53,6 +57,9 @@ pub struct Surge {
     pub initial_packets: Option<f32>,
     /// Whether the traffic in a warm-up is taken to be ordinary.
     pub trusts_warm_up: bool,
+    /// The packets of a warm-up that has shown a flood. `excess` includes the ordinary ones among them,
+    /// if the baseline was learned from a partial epoch.
+    pub rejected_packets: f32,
 }
 
 /// The surges of one epoch.
@@ -175,6 +182,23 @@ impl Destinations {
         }
     }
 
+    /// Adds the closed epoch's `rows` of one source to the totals of the [`LightSenders`] of busy prefixes.
+    #[inline]
+    pub fn add_light_rows<F: AddressFamily>(&mut self, rows: &[FloodRow<F>], rules: &Rules) {
+        let min_packets = MIN_BASELINE * rules.lowest_flood_threshold.packets;
+        let is_busy = |it: &Traffic| it.packets.max(it.baseline.packets) >= min_packets;
+        for senders in LightSenders::ALL {
+            senders.visit_rows(rows, rules, |row, is_light| {
+                let key = row.get_key();
+                if (is_light && row.is_current() && !row.has_unused_destination())
+                    && (key.get_vector().is_some() && self.traffic.get(&key).is_some_and(is_busy))
+                {
+                    self.add_to_key(key.to_part(senders), row, rules);
+                }
+            });
+        }
+    }
+
     /// Returns the packets of the baseline of `key`, or those of the open epoch if they are more.
     #[inline(always)]
     fn add_to_key<F: AddressFamily>(
@@ -209,6 +233,10 @@ impl Destinations {
 
     pub fn get_buckets(&self, key: TrafficKey) -> Option<&Buckets> {
         self.traffic.get(&key).map(|traffic| &traffic.buckets)
+    }
+
+    pub fn get_baseline(&self, key: TrafficKey) -> Volume {
+        self.traffic.get(&key).map_or(Volume::ZERO, |traffic| traffic.baseline)
     }
 
     pub fn record_loss(&mut self, rules: &Rules) {
@@ -264,15 +292,23 @@ impl Destinations {
                 _ if is_prefix_vector && rules.has_baselines() => MIN_PREFIX_SURGE,
                 _ => 1.0,
             };
+            let is_rejected = warm_up.is_some_and(|warm_up| warm_up.added.is_none());
+            let rejected_packets = if is_rejected { initial_packets } else { 0.0 };
             let initial_packets =
                 Some(initial_packets).filter(|&it| is_prefix_vector && it >= threshold.packets);
             let max_excess = excess.combine_with(arrival_excess, f32::max);
             if max_excess.get_fraction_of(threshold) < min_fraction && initial_packets.is_none() {
                 continue;
             }
-            let is_rejected = warm_up.is_some_and(|warm_up| warm_up.added.is_none());
             let trusts_warm_up = initial_packets.is_none() && !is_rejected;
-            let surge = Surge { excess, threshold, noise_factor, initial_packets, trusts_warm_up };
+            let surge = Surge {
+                excess,
+                threshold,
+                noise_factor,
+                initial_packets,
+                trusts_warm_up,
+                rejected_packets,
+            };
             surges.by_key.insert(key, surge);
             match destination {
                 Destination::Address(index, _) => {
@@ -337,7 +373,7 @@ impl Destinations {
                 let rise_weight =
                     if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };
                 let Traffic { usual_arrivals, buckets, .. } = traffic;
-                usual_arrivals.learn_arrivals(buckets, rise_weight, weight * MAX_FALL);
+                usual_arrivals.learn_arrivals(buckets, rise_weight, weight * SLOW_FALL_WEIGHT);
             }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
@@ -346,21 +382,31 @@ impl Destinations {
             let usual_limit = if is_prefix { MAX_UNATTRIBUTED_RISE } else { f32::INFINITY };
             let max_rise = threshold * traffic.rise_limit.map_or(usual_limit, |limit| limit.0);
             for bucket in traffic.buckets.open_epoch(bucket_count) {
-                let min_change = traffic.baseline * if can_fall { -MAX_FALL } else { 0.0 };
-                let change = (bucket - traffic.baseline)
-                    .combine_with(max_rise, f32::min)
-                    .combine_with(min_change, f32::max);
+                let rise = (bucket - traffic.baseline).combine_with(max_rise, f32::min);
+                let min_change = match can_fall {
+                    true => {
+                        rise * SLOW_FALL_WEIGHT
+                            - threshold * (MAX_FAST_FALL * (1.0 - SLOW_FALL_WEIGHT))
+                    }
+                    false => Volume::ZERO,
+                };
+                let change = rise.combine_with(min_change, f32::max);
                 traffic.baseline += change * weight;
             }
             traffic.warm_up.take_if(|warm_up| {
                 warm_up.added = warm_up.added.map(|added| added + initial_rise);
                 warm_up.buckets.open_epoch(bucket_count).for_each(drop);
-                warm_up.buckets.is_empty() && !is_incomplete
+                !warm_up.buckets.exceeds_volume(Volume::ZERO) && !is_incomplete
             });
             traffic.rise_limit =
                 traffic.rise_limit.and_then(|(rise, count)| Some((rise, count.checked_sub(1)?)));
-            !traffic.buckets.is_empty()
-                || traffic.baseline.get_fraction_of(threshold) >= MIN_BASELINE
+            // Ordinary clients reach every address of a busy prefix in time, and would fill the table.
+            let is_address = matches!(key.get_destination(), Destination::Address(..));
+            traffic.buckets.exceeds_volume(if is_address {
+                threshold * MIN_BASELINE
+            } else {
+                Volume::ZERO
+            }) || traffic.baseline.get_fraction_of(threshold) >= MIN_BASELINE
         });
     }
 

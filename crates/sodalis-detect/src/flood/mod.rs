@@ -19,6 +19,7 @@ mod crowds;
 pub mod destinations;
 mod detector;
 pub mod feeds;
+mod light_senders;
 mod noise;
 mod partition;
 mod plain;

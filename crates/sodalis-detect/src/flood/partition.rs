@@ -6,7 +6,7 @@ use sodalis_sketch::{Family, Parallelism, Prefix};
 
 use super::classify::Purpose;
 use super::contacts::Contacts;
-use super::destinations::Surges;
+use super::destinations::{Destinations, Surges};
 use super::row::{FloodRow, split_by_prefix};
 use super::senders::Senders;
 use super::table::FloodTable;
@@ -44,8 +44,8 @@ pub struct Partition<F: AddressFamily> {
 }
 
 impl<F: AddressFamily> Partition<F> {
-    /// Learns the usual rates of the closed epoch's senders.
-    pub fn learn_rates(&mut self, context: LearningContext) {
+    /// Learns the usual rates of the closed epoch's senders, and adds the light ones to `destinations`.
+    pub fn learn_rates(&mut self, destinations: &mut Destinations, context: LearningContext) {
         let [.., host_level] = *F::FAMILY.get_levels() else { return };
         let learn_rate = |rates: &mut UsualRates, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
@@ -63,6 +63,7 @@ impl<F: AddressFamily> Partition<F> {
             }
         };
         for rows in split_by_prefix(self.table.sort_rows(), 2 * F::LEVEL_BITS) {
+            destinations.add_light_rows(rows, context.rules);
             for rows in split_by_prefix(rows, 0) {
                 let host = Prefix { level: host_level, index: rows[0].get_host() };
                 learn_rate(&mut self.host_rates, host, rows);

@@ -7,6 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
+use super::light_senders::{LightSenders, MIN_REAL_RECORD_COUNT, get_min_sender_samples};
 use super::noise::visit_sources;
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
@@ -48,7 +49,7 @@ pub struct Senders<F: AddressFamily> {
     pub rows: Vec<FloodRow<F>>,
     /// For each of `rows`, whether it is part of a flood.
     pub is_attributed: Vec<bool>,
-    /// The traffic of the hosts and sources that recur too often to be spoofed.
+    /// The traffic of the hosts and sources that recur too often to be spoofed, without [`LightSenders::Sources`].
     pub real_traffic: HashMap<TrafficKey, Buckets>,
     pub raised_floors: RaisedZones,
 }
@@ -66,22 +67,27 @@ impl<F: AddressFamily> Senders<F> {
         visit_sources(rows, count_dropped, |rows, floors| {
             senders.raised_floors.merge_zones(floors.measure_rise(rules.get_direct_min_samples()));
             light_rows.clear();
-            let is_real = |rows: &[_], floor: f32| floors.is_reached(rows, floor.max(2.0));
-            let is_source_real = is_real(rows, floors.source);
+            let is_real =
+                |rows: &[_], floor| floors.is_reached(rows, MIN_REAL_RECORD_COUNT.max(floor));
+            let mut add_real_rows = |rows: &[FloodRow<F>]| {
+                LightSenders::Sources.visit_rows(rows, rules, |row, is_light| {
+                    if !is_light {
+                        row.add_to_buckets(senders.real_traffic.entry(row.get_key()).or_default());
+                    }
+                });
+            };
+            match is_real(rows, floors.source) {
+                true => add_real_rows(rows),
+                false => split_by_prefix(rows, 0)
+                    .filter(|it| is_real(it, floors.host))
+                    .for_each(add_real_rows),
+            }
             for rows in split_by_prefix(rows, 0) {
-                let (host, samples) = (rows[0].get_host(), sum_samples(rows));
-                if is_source_real || is_real(rows, floors.host) {
-                    rows.iter().for_each(|row| {
-                        row.add_to_buckets(senders.real_traffic.entry(row.get_key()).or_default())
-                    });
-                }
-                // A few control packets are no flood, but they may add up within their source.
-                let min_samples = match rows.iter().all(|row| row.purpose == Purpose::Control) {
-                    true => rules.get_direct_min_samples(),
-                    false => rules.get_reflector_min_samples(),
-                };
+                let host = rows[0].get_host();
                 let is_excluded = excluded_hosts.contains_host(host);
-                if samples >= min_samples && floors.is_reached(rows, floors.host) {
+                if sum_samples(rows) >= get_min_sender_samples(rows, rules)
+                    && floors.is_reached(rows, floors.host)
+                {
                     senders.add_sender(rows, true, |is_initial| match is_excluded {
                         true => History { packets: f32::INFINITY, ..History::default() },
                         false => partition.host_rates.get_history(host, is_initial, epoch, rules),

@@ -13,6 +13,7 @@ use super::contacts::Contacts;
 use super::destinations::{
     Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
 };
+use super::light_senders::LightSenders;
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
@@ -265,7 +266,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             Senders::from_rows(&partition.table.select_rows(surges), partition, &context)
         });
         let LargeSurges { flooded, spoofed } =
-            LargeSurges::from_senders(&senders, surges, &self.destinations);
+            LargeSurges::from_senders(&senders, &context, &self.destinations);
         let mut attributed = HashMap::default();
         let votes = if rules.has_baselines() {
             attributed = attribute_floods(&mut senders, &flooded, &context);
@@ -297,7 +298,8 @@ impl<F: AddressFamily> FloodTracker<F> {
                 _ => continue,
             };
             self.alerts.add_alert(key, vector, *surge, &self.spoofed, &self.destinations, epoch);
-            for key in [key, key.to_region::<F>()] {
+            let parts = LightSenders::ALL.map(|senders| key.to_part(senders));
+            for key in [key, key.to_region::<F>()].into_iter().chain(parts) {
                 self.destinations.limit_rise(key, max_rise, rules);
             }
         }
@@ -314,7 +316,6 @@ impl<F: AddressFamily> FloodTracker<F> {
         let (Some(surges), Some(epoch)) = (&self.unfinished_surges.take(), self.last_epoch) else {
             return;
         };
-        self.destinations.open_epoch::<F>(rules);
         self.contacts.open_epoch(rules);
         let max_count = rules.get_budget_bytes(Structure::UsualRates)
             / USUAL_RATE_BYTES
@@ -323,7 +324,8 @@ impl<F: AddressFamily> FloodTracker<F> {
         let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
         for partition in &mut self.partitions {
             if rules.has_baselines() {
-                partition.learn_rates(LearningContext { epoch, surges, rules, max_count });
+                let context = LearningContext { epoch, surges, rules, max_count };
+                partition.learn_rates(&mut self.destinations, context);
             }
             partition.table.open_epoch(surges, rules);
             if held_count > max_held_count
@@ -334,6 +336,7 @@ impl<F: AddressFamily> FloodTracker<F> {
                     (window_epochs + window_epochs / EXTENSION_DIVISOR).saturating_sub(1);
             }
         }
+        self.destinations.open_epoch::<F>(rules);
         let row_count = self.partitions.iter().map(|it| it.table.count_rows()).sum();
         self.shrinker = Shrinker { row_count, ..Shrinker::default() };
     }

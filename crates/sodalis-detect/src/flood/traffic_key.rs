@@ -4,9 +4,12 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Flag, Prefix, Vector};
 
+use super::light_senders::LightSenders;
 use crate::address::AddressFamily;
 
 const VECTOR_MASK: u64 = 0x3f;
+/// The key of a prefix has its [`LightSenders`], if any, from this bit on.
+const LIGHT_SENDERS_SHIFT: u32 = 62;
 
 /// The leading bits of a /24 or /48, or of a *region*: a /16 or /32.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,13 +49,18 @@ impl TrafficKey {
     pub fn get_destination(self) -> Destination {
         match (self.0 >> 8, self.0 >> 6 & 3) {
             (index, 0) => Destination::Address(index >> u8::BITS, index as u8),
-            (index, 1) => Destination::Prefix(index),
+            (index, 1) => Destination::Prefix(index % (1 << (LIGHT_SENDERS_SHIFT - 8))),
             (index, _) => Destination::Region(index),
         }
     }
 
     pub fn get_vector(self) -> Option<Vector> {
         Vector::ALL.get((self.0 & VECTOR_MASK) as usize).copied()
+    }
+
+    /// Returns the key of the part of a prefix's traffic that comes from `senders`.
+    pub fn to_part(self, senders: LightSenders) -> Self {
+        Self(self.0 | (senders as u64) << LIGHT_SENDERS_SHIFT)
     }
 
     /// Returns the key of the same vector for the region of the destination.

@@ -293,7 +293,6 @@ impl<F: AddressFamily> Tracker<F> {
             .is_some_and(|last| epoch.0.wrapping_sub(last.0) < rules.window_epochs.into());
         self.closed_probes = (rules.slow_window_epochs > 0).then_some(ClosedProbes {
             tables: closed.probes,
-            is_noisy,
             has_lost_probes: has_lost_probes || closed.has_dropped_votes,
         });
         self.spoofed = spoofed;

@@ -2,9 +2,11 @@
 
 mod allowlist;
 mod attribution;
+mod baseline_probers;
 mod baselines;
 mod botnets;
 mod carpet_bombing;
+mod contact_probers;
 mod flood_limits;
 mod flood_rule;
 mod flood_traffic;
@@ -36,6 +38,7 @@ mod setting_changes;
 mod settings;
 mod shapes;
 mod slow_scan_model;
+mod slow_scan_probers;
 mod slow_scans;
 mod small_spoofing;
 mod split_connections;

@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use sodalis_detect::{EpochReport, MemberSettings, Warning};
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
@@ -205,4 +205,18 @@ fn preparation_drops_no_probe_below_the_memory_limit() {
     let votes = list_votes(&member.run_epoch(create_probes(1..5)).report);
     let hosts = (0..40).map(|index| get_host(1000 * index));
     assert!(hosts.flat_map(Prefix::list_containing).all(|prefix| votes.contains(&prefix)));
+}
+
+/// The table of destinations holds 17,000 keys. The SYNs reach 11,000 addresses in an epoch, and 24,000 in all.
+#[test]
+fn ordinary_syns_to_many_addresses_of_busy_prefixes_leave_the_report_complete() {
+    let (mut member, mut rng) = (Member::with_memory_limit(32), SeededRng::seed_from_u64(1));
+    for epoch_index in 0..20 {
+        let records = (0..96 * 150).map(|index| {
+            let source = draw_address(parse_prefix("64.0.0.0/3"), &mut rng);
+            create_syn(source, get_used_address(source, (index % 96) as u8, rng.random()), 443)
+        });
+        let report = member.run_epoch(records).report;
+        assert!(!report.activity.is_incomplete, "epoch_index={epoch_index}");
+    }
 }

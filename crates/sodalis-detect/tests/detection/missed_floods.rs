@@ -253,3 +253,20 @@ fn fragments_of_a_ping_flood_do_not_count_as_reflected_traffic() {
     assert_eq!(list_hosts(&report).len(), 10);
     assert_eq!(Vec::from_iter(report.activity.flood_rates.keys()), [&Vector::Icmp]);
 }
+
+/// With 32-bit hashes in one range, 12 of the reflectors would seem to have had a request.
+#[test]
+fn data_from_a_million_servers_excuses_no_other_reflector() {
+    let get_address = |first: u32, index: u32| Ipv4Addr::from_bits((first << 24) + index).into();
+    let (mut member, data) = (create_idle_member(), create_server_data());
+    let dst_port = (50_000..).find(|&port| sodalis_flow::OmittedRecords::is_sampled(port, 44));
+    member.add_records((0..1_000_000).map(|index| FlowRecord {
+        src_addr: get_address(11, index),
+        dst_port,
+        ..data
+    }));
+    let victim = parse_address("198.18.1.1");
+    let flood = (0..50_000)
+        .map(|index| create_traffic(Vector::Dns, get_address(64, 8192 * index), victim, 500));
+    assert_eq!(list_hosts(&run_records(&mut member, flood)).len(), 50_000);
+}

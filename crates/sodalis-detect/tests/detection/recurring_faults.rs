@@ -1,5 +1,6 @@
 //! Floods at a member whose faults recur from its first minutes on.
 
+use sodalis_flow::FlowRecord;
 use sodalis_sketch::Vector;
 
 use crate::flood_traffic::*;
@@ -37,4 +38,31 @@ fn constant_flood_stays_listed_under_recurring_faults() {
 fn growing_flood_is_listed_under_recurring_faults() {
     let hosts = run_flood_with_faults(2, 60, |index| 500 * (index + 1));
     assert_eq!(hosts.len(), 10);
+}
+
+/// The first epoch shows the flood, and only a part of the ordinary SYNs. The rest of them is no crowd.
+#[test]
+fn light_flooders_are_listed_after_a_start_in_the_middle_of_an_epoch() {
+    for first_epoch_percent in [25, 50, 75, 100] {
+        let create_records = |percent: u64| {
+            let senders = [(45, 4, 200_000), (46, 5, 1200), (47, 200, 400)];
+            senders.into_iter().flat_map(move |(first_byte, count, packets_per_second)| {
+                let rate = packets_per_second * percent / 100;
+                let records = create_senders(Vector::Syn, first_byte, count, rate).into_iter();
+                // These SYNs have options, like those of clients.
+                records.map(|it| FlowRecord { bytes: it.packets.map(|count| 60 * count), ..it })
+            })
+        };
+        let mut member = create_member();
+        member.detector.exclude_from_baselines();
+        run_records(&mut member, create_records(first_epoch_percent));
+        for epoch_index in 1..2 * WINDOW_EPOCHS {
+            let hosts = list_hosts(&run_records(&mut member, create_records(100)));
+            let light_count = hosts.iter().filter(|host| host.starts_with("46.")).count();
+            assert_eq!(
+                light_count, 5,
+                "first_epoch_percent={first_epoch_percent} epoch_index={epoch_index}"
+            );
+        }
+    }
 }

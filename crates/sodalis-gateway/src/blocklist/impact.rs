@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use ipnet::IpNet;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -90,18 +89,13 @@ impl BlocklistService {
     }
 
     async fn update_watched_sources(&self) -> Infallible {
-        let (mut versions, mut watched) = (self.follow_versions(), None);
+        let mut versions = self.follow_versions();
         loop {
             let (blocklist, intake) = (versions.wait_for_next().await, self.intake.clone());
             let update = move || {
-                let prefixes: Vec<IpNet> =
-                    blocklist.list_blocked().map(|entry| entry.prefix).collect();
-                if watched.as_ref() != Some(&prefixes) {
-                    intake.set_watched_sources(prefixes.clone());
-                }
-                Some(prefixes)
+                intake.set_watched_sources(blocklist.list_blocked().map(|it| it.prefix).collect());
             };
-            watched = self.gateway.host.run_blocking(update).await;
+            self.gateway.host.run_blocking(update).await;
         }
     }
 }

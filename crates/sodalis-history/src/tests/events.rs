@@ -356,6 +356,21 @@ fn snapshot_restores_the_events_and_losses_and_only_a_complete_one_replaces_it()
 }
 
 #[test]
+fn snapshot_with_a_malformed_or_oversized_row_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let disk = SystemDisk::open_directory(directory.path()).unwrap();
+    for index in 0..tables::ALL_TABLES.len() as u32 {
+        for (length, expected) in [(4, "cannot store a row"), (u32::MAX, "of 4294967295 bytes")] {
+            let numbers = [tables::FORMAT_VERSION, index, length, u32::MAX, 0, u32::MAX];
+            let stream = numbers.map(u32::to_le_bytes).concat();
+            let error = save_snapshot(&stream[..], &disk).unwrap_err().to_string();
+            assert!(error.contains(expected), "index={index}: {error}");
+        }
+    }
+    assert_eq!(disk.list_directory("").unwrap(), Vec::<String>::new());
+}
+
+#[test]
 fn loss_in_the_compacted_part_of_format_2_is_still_refused() {
     let [directory, old_directory] = [(); 2].map(|()| TempDir::new().unwrap());
     let store = open_store(&directory);

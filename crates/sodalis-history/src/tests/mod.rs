@@ -2,6 +2,7 @@
 
 mod addresses;
 mod events;
+mod own_reports;
 mod trends;
 
 use std::sync::{Arc, LazyLock};

@@ -171,7 +171,11 @@ impl Path {
     }
 
     pub fn get_overdue_delay(&self) -> Duration {
-        CALL_OVERDUE_DELAY + compute_load_allowance(self.directory.lock().member_count)
+        CALL_OVERDUE_DELAY + self.get_load_allowance()
+    }
+
+    fn get_load_allowance(&self) -> Duration {
+        compute_load_allowance(self.directory.lock().member_count)
     }
 
     pub fn record_use(&self, now: Instant) {
@@ -225,7 +229,7 @@ impl Path {
             if self.set_tunnel(None) {
                 tracing::info!("calls to {} no longer use a tunnel", self.direct.peer.address);
             }
-            sleep(PATH_PROBE_INTERVAL).await;
+            sleep(PATH_PROBE_INTERVAL + self.get_load_allowance()).await;
         }
     }
 
@@ -246,6 +250,8 @@ impl Path {
     async fn check_direct_path(&self) -> Option<Route> {
         let (mut stall_bits, mut total_duration) = (0_u8, Duration::ZERO);
         let mut longest_round_trip = Duration::ZERO;
+        // The uploads of many members fill a node's link, and a tunnel would wait in the same queue.
+        let stalled_duration = STALLED_PROBE_DURATION + self.get_load_allowance() / 2;
         for probe_count in 1..=SERIES_PROBE_COUNT {
             let round_trip = match self.probe_or_find_tunnel().await {
                 Ok(round_trip) => round_trip,
@@ -263,7 +269,7 @@ impl Path {
             if mean.is_some() {
                 self.state.lock().measurement = Some((Instant::now(), mean));
             }
-            stall_bits = stall_bits << 1 | u8::from(round_trip > STALLED_PROBE_DURATION);
+            stall_bits = stall_bits << 1 | u8::from(round_trip > stalled_duration);
             if stall_bits == 0 && mean.is_some() {
                 return None;
             }
@@ -285,7 +291,8 @@ impl Path {
     async fn probe_or_find_tunnel(&self) -> Result<Duration, Option<Route>> {
         let start_time = Instant::now();
         let mut probe = self.links.probe_route(&self.direct);
-        let has_failed = match timeout(PATH_SILENCE_TIMEOUT, &mut probe).await {
+        let silence_timeout = PATH_SILENCE_TIMEOUT + self.get_load_allowance();
+        let has_failed = match timeout(silence_timeout, &mut probe).await {
             Ok(Ok(())) => return Ok(start_time.elapsed()),
             result => result.is_ok(),
         };

@@ -1,9 +1,11 @@
 use std::future::pending;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sodalis_base::Party;
 use sodalis_base::rpc::decode_message;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::testing::Echo;
@@ -65,4 +67,49 @@ async fn call_passes_a_second_forwarder_that_no_other_call_has_needed() {
     let request = Request::encode_rpc(&Echo, Vec::new(), call_timeout);
     let response = timeout(call_timeout, paths.send_request(&get_target(), request)).await;
     response.expect("no tunnel has opened").unwrap();
+}
+
+/// The path to b2 has a queue of uploads, and every other is idle.
+#[derive(Default)]
+struct QueuedLinks {
+    forwarder_call_count: AtomicUsize,
+}
+
+#[async_trait::async_trait]
+impl Links for QueuedLinks {
+    async fn send_on_route(&self, _route: &Route, request: Request) -> Result<Message, CallError> {
+        match request.method == ProbeTarget::METHOD {
+            true => _ = self.forwarder_call_count.fetch_add(1, Relaxed),
+            false => sleep(Duration::from_secs(8)).await,
+        }
+        Ok(Message::default())
+    }
+
+    async fn probe_route(&self, route: &Route) -> Result<(), CallError> {
+        if route.peer == get_target() {
+            sleep(Duration::from_millis(700)).await;
+        }
+        Ok(())
+    }
+
+    fn prepare_route(&self, _route: &Route, _lane: Lane) {}
+
+    fn draw_random(&self) -> u64 {
+        0
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_at_a_node_starts_a_search_for_a_tunnel_only_in_a_small_consortium() {
+    for (member_count, is_search_expected) in [(40, true), (2_000, false)] {
+        let links = Arc::new(QueuedLinks::default());
+        let paths = PathSelector::new(links.clone());
+        let create_node = |name: &str| NodeAddress { address: name.into(), is_forwarder: true };
+        paths.set_group_nodes(GroupId::B, ["b1", "b2"].map(create_node));
+        paths.set_member_count(member_count);
+        let request = Request::encode_rpc(&Echo, Vec::new(), Duration::from_secs(30));
+        paths.send_request(&get_target(), request).await.unwrap();
+        let has_searched = links.forwarder_call_count.load(Relaxed) > 0;
+        assert_eq!(has_searched, is_search_expected, "member_count={member_count}");
+    }
 }

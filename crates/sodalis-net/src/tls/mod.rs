@@ -137,8 +137,9 @@ impl TlsTransport {
     }
 
     /// Runs handshakes, tunnels, and the bulk and long-poll lanes with their handlers on
-    /// `thread_count` new threads. The control lane stays on the current runtime, where it then
-    /// waits for none of them. Call it once, before the first connection.
+    /// `thread_count` new threads, and the members' control lanes on one more. The groups' control
+    /// lanes stay on the current runtime, where they then wait for none of them. Call it once, before
+    /// the first connection.
     pub fn start_bulk_threads(&self, thread_count: usize) -> std::io::Result<()> {
         self.endpoint.threads.start_bulk_threads(thread_count)
     }

@@ -82,7 +82,8 @@ impl Server {
         };
         match admission {
             Ok((connection, purpose, _reservation)) => {
-                let runtime = self.endpoint.threads.select_runtime(purpose.get_workload());
+                let (caller, workload) = (&connection.remote.party, purpose.get_workload());
+                let runtime = self.endpoint.threads.select_server_runtime(caller, workload);
                 let task = runtime.spawn(self.serve_connection(connection, purpose));
                 let result = AbortOnDropHandle::new(task).await;
                 tracing::debug!(%address, ?result, "connection closed");

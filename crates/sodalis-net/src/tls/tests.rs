@@ -54,6 +54,16 @@ impl Rpc for OccupyThread {
     type Response = ();
 }
 
+/// [`OccupyThread`] on the control lane.
+#[derive(Serialize, Deserialize)]
+struct OccupyControlThread;
+
+impl Rpc for OccupyControlThread {
+    const METHOD: &'static str = OccupyThread::METHOD;
+    const ACCESS: Access = OccupyThread::ACCESS;
+    type Response = ();
+}
+
 /// Adds a permit when a handler returns or is dropped.
 struct ExitSignal(Arc<Semaphore>);
 

@@ -35,6 +35,8 @@ pub struct IoThreads {
 /// Each bulk runtime has one thread, because work stealing would add wake-ups to every message.
 struct Runtimes {
     control: Handle,
+    /// Serves the members' control lanes, whose load grows with their number and must not delay Raft.
+    members: Handle,
     bulk: Vec<Handle>,
     _shutdown: DropGuard,
 }
@@ -47,18 +49,19 @@ impl IoThreads {
     pub fn start_bulk_threads(&self, thread_count: usize) -> io::Result<()> {
         let shutdown = CancellationToken::new();
         let _shutdown = shutdown.clone().drop_guard();
-        let start_thread = |_| {
+        let start_thread = |name: &str| {
             let mut builder = Builder::new_current_thread();
             // Longer than an epoch, so that each epoch reuses the blocking threads of the last one.
             builder.thread_keep_alive(crate::timeouts::LINK_IDLE_TIMEOUT);
             let runtime = builder.enable_all().build()?;
             let (handle, shutdown) = (runtime.handle().clone(), shutdown.clone());
-            let thread = std::thread::Builder::new().name("bulk-io".to_owned());
+            let thread = std::thread::Builder::new().name(name.to_owned());
             thread.spawn(move || runtime.block_on(shutdown.cancelled())).map(|_| handle)
         };
-        let bulk = (0..thread_count.max(1)).map(start_thread).collect::<io::Result<_>>()?;
-        let control = Handle::current();
-        let result = self.runtimes.set(Runtimes { control, bulk, _shutdown });
+        let bulk = (0..thread_count.max(1)).map(|_| start_thread("bulk-io"));
+        let bulk = bulk.collect::<io::Result<_>>()?;
+        let (control, members) = (Handle::current(), start_thread("member-io")?);
+        let result = self.runtimes.set(Runtimes { control, members, bulk, _shutdown });
         assert!(result.is_ok(), "the bulk threads were started twice");
         Ok(())
     }
@@ -68,6 +71,14 @@ impl IoThreads {
             None => Handle::current(),
             Some(runtimes) if workload == Workload::Control => runtimes.control.clone(),
             Some(Runtimes { bulk, .. }) => bulk[rand::random_range(0..bulk.len())].clone(),
+        }
+    }
+
+    /// Like [`Self::select_runtime`], for a connection that `caller` has opened.
+    pub fn select_server_runtime(&self, caller: &Party, workload: Workload) -> Handle {
+        match (self.runtimes.get(), caller, workload) {
+            (Some(runtimes), Party::Member(_), Workload::Control) => runtimes.members.clone(),
+            _ => self.select_runtime(workload),
         }
     }
 

@@ -24,9 +24,9 @@ const FINAL_REPORT_LEAD_TIME: Duration = Duration::from_secs(1);
 pub enum DelayCause {
     #[error("this group is waiting for its counterparts")]
     Idle,
-    #[error("the outcome is undecided after this group's vote")]
+    #[error("the outcome is undecided after this group's endorsement")]
     Undecided,
-    #[error("the vote deadline is near")]
+    #[error("the endorsement deadline is near")]
     Deadline,
 }
 

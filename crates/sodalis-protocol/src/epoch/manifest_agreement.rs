@@ -24,7 +24,7 @@ impl Planner<'_> {
             return;
         }
         let can_seal = !open.is_sealed && !open.is_legacy && !self.is_fenced(epoch);
-        if can_seal && let Some(seal) = self.plan_seal(epoch, &open) {
+        if can_seal && let Some(seal) = self.plan_seal(epoch, &open, &mut plan.arrivals) {
             plan.add_record(seal);
         }
         if open.decided_manifest_hash.is_some()

@@ -13,6 +13,7 @@
 //! stores are volatile, and a deposed leader's records are harmless.
 
 mod admission;
+mod arrivals;
 mod delays;
 mod instance;
 mod manifest_agreement;
@@ -37,6 +38,7 @@ mod version_recording;
 
 pub use crate::statement_error::StatementError;
 pub use admission::EvaluationQueue;
+pub use arrivals::{Arrivals, ArrivalsByEpoch};
 pub use delays::{DelayCause, DelayDetector};
 pub use instance::ViewTimers;
 pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    EpochState, EvaluationQueue, GroupState, MissingBodies, Record, StatementStore, ViewTimers,
+    ArrivalsByEpoch, EpochState, EvaluationQueue, GroupState, MissingBodies, Record,
+    StatementStore, ViewTimers,
 };
 use crate::config::Tenure;
 use crate::ledger::{Entry, Outcome};
@@ -25,9 +26,8 @@ pub struct Planner<'a> {
     pub unix_millis: u64,
     /// How long this node has been the leader, by its monotonic clock.
     pub leadership_millis: u64,
-    /// How long ago this leader last saw a new certificate in `state`, or a newly demoted node whose
-    /// shards the gateways must send again. It is `u64::MAX` if the leader has seen neither.
-    pub millis_since_upload_event: u64,
+    /// The [`Plan::arrivals`] of this leader's last plan.
+    pub arrivals: &'a ArrivalsByEpoch,
     /// The result of the last [`Self::update_queue`] of this leader.
     pub queue: &'a EvaluationQueue,
     /// The [`Plan::view_timers`] of this leader's last plan.
@@ -45,6 +45,7 @@ pub struct Plan {
     /// evaluation is never among them.
     pub records: Vec<Record>,
     pub view_timers: ViewTimers,
+    pub arrivals: ArrivalsByEpoch,
     pub missing_bodies: MissingBodies,
     /// The state after `records`, on which one plan can build several steps.
     pub(super) state: GroupState,
@@ -63,8 +64,9 @@ impl Plan {
 
 impl Planner<'_> {
     pub fn create_plan(&self) -> Plan {
-        let (records, view_timers, missing_bodies) = Default::default();
-        let mut plan = Plan { records, view_timers, missing_bodies, state: self.state.clone() };
+        let (records, view_timers, arrivals, missing_bodies) = Default::default();
+        let mut plan =
+            Plan { records, view_timers, arrivals, missing_bodies, state: self.state.clone() };
         for record in self.plan_rosters() {
             plan.add_record(record);
         }

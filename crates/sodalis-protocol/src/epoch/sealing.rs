@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochState, GroupState, Planner, Record};
+use super::arrivals::ArrivalCounts;
+use super::{Arrivals, ArrivalsByEpoch, EpochState, GroupState, Planner, Record};
 use crate::config::ClockKind;
 use crate::ledger::Manifest;
 use crate::rpc::{Access, Rpc};
@@ -19,8 +20,12 @@ const STRAGGLER_MISS_COUNT: usize = 2;
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
 /// Uploads are still arriving while their last event is younger than `seal_deadline_ms` divided by this.
 const ARRIVAL_GAP_DIVISOR: u64 = 4;
-/// How long past `seal_deadline_ms` one of four groups waits for the certificate of an upload that it
-/// has accepted. If a faulty group withholds its acceptance, the gateway must first upload to the spare.
+/// Arrivals extend the wait only to this multiple of the time that the backlog took. Otherwise a few
+/// members could hold every seal until `max_seal_deadline_ms`, by delivering one after the other.
+const MAX_BACKLOG_FACTOR: u64 = 2;
+/// How long past `seal_deadline_ms`, or past the end of a later backlog, one of four groups waits for the
+/// certificate of an upload that it has accepted. If another group fails, or withholds its acceptance,
+/// the gateway must first upload to the spare.
 const CERTIFICATE_TIMEOUT_MILLIS: u64 = 2_000;
 
 /// A member's statement that it will not submit for `epoch`. It never removes a submission.
@@ -126,11 +131,16 @@ impl GroupState {
 }
 
 impl Planner<'_> {
-    /// Returns the record that seals the closed `epoch`, if it is due.
+    /// Returns the record that seals the closed `epoch`, if it is due, and adds `epoch` to `arrivals`.
     ///
     /// Of two groups that have sealed a submission, one is honest and has verified its certificate. So
     /// this group need not wait for a gateway that cannot reach it, and its seal can equal theirs.
-    pub(super) fn plan_seal(&self, epoch: Epoch, open: &EpochState) -> Option<Record> {
+    pub(super) fn plan_seal(
+        &self,
+        epoch: Epoch,
+        open: &EpochState,
+        arrivals: &mut ArrivalsByEpoch,
+    ) -> Option<Record> {
         let configuration_hash = self.consortium.get_configuration_hash(epoch);
         let seals = (self.list_other_groups(epoch).into_iter())
             .filter_map(|group| self.find_seal(epoch, group))
@@ -142,15 +152,19 @@ impl Planner<'_> {
         let vouched =
             sealed.chunk_by(PartialEq::eq).filter(|it| it.len() >= quorum).map(|it| it[0]);
         let vouched = Manifest::from_contributions(epoch, configuration_hash, vouched);
-        self.is_seal_due(epoch, open, &vouched).then_some(Record::Seal(vouched))
+        let known = self.arrivals.get(&epoch).copied();
+        let known = known.unwrap_or_else(|| Arrivals::new(open.participation.uploaded.len()));
+        let arrivals = arrivals.entry(epoch).or_insert(known);
+        self.is_seal_due(epoch, open, &vouched, arrivals).then_some(Record::Seal(vouched))
     }
 
-    fn is_seal_due(&self, epoch: Epoch, open: &EpochState, vouched: &Manifest) -> bool {
-        // The previous seal decides who is expected. A fenced group makes none.
-        let has_ended = |epoch: &Epoch| self.state.is_sealed(*epoch) || self.is_fenced(*epoch);
-        let Some(previous) = epoch.get_previous().filter(has_ended) else {
-            return epoch == Epoch(0);
-        };
+    fn is_seal_due(
+        &self,
+        epoch: Epoch,
+        open: &EpochState,
+        vouched: &Manifest,
+        arrivals: &mut Arrivals,
+    ) -> bool {
         let configuration = self.consortium.get_configuration(epoch);
         let (timing, elapsed_ms) = (configuration.timing, self.get_millis_since_close(epoch));
         let certified = BTreeMap::from_iter(
@@ -158,12 +172,7 @@ impl Planner<'_> {
                 .chain(vouched.list_contributions())
                 .map(|(name, _, gap)| (name, gap)),
         );
-        if certified.len() == configuration.members.len()
-            || elapsed_ms >= timing.max_seal_deadline_ms
-        {
-            return true;
-        }
-        let mut missing = configuration.members.keys().filter(|&name| {
+        let missing = configuration.members.keys().filter(|&name| {
             !certified.contains_key(name)
                 && !open.participation.abstained.contains(name)
                 && self.state.is_expected(epoch, name)
@@ -174,16 +183,35 @@ impl Planner<'_> {
             true => get_tolerated_count(configuration.members.len()),
             false => 0,
         };
+        let has_backlog = missing.clone().nth(tolerated_count).is_some();
+        let nodes = self.state.get_roster(self.group).nodes.iter();
+        let counts = ArrivalCounts {
+            certificate_count: open.participation.uploaded.len(),
+            demoted_node_count: nodes.filter(|node| node.slow_resource.is_some()).count(),
+            has_backlog,
+        };
+        arrivals.observe_counts(counts, elapsed_ms);
+
+        // The previous seal decides who is expected. A fenced group makes none.
+        let has_ended = |epoch: &Epoch| self.state.is_sealed(*epoch) || self.is_fenced(*epoch);
+        let Some(previous) = epoch.get_previous().filter(has_ended) else {
+            return epoch == Epoch(0);
+        };
+        if certified.len() == configuration.members.len()
+            || elapsed_ms >= timing.max_seal_deadline_ms
+        {
+            return true;
+        }
+        if has_backlog {
+            return false;
+        }
+        let mut awaited = missing.filter(|name| !self.state.is_straggler(epoch, name)).peekable();
         // After a start, an outage or an abort, absence from the previous epoch says nothing.
         let is_expectation_reliable =
             self.state.find_participation(previous).is_some_and(|known| {
                 known.is_complete && known.uploaded.len() >= configuration.min_contributors
             });
-        if has_enough_contributors
-            && is_expectation_reliable
-            && missing.clone().all(|name| self.state.is_straggler(epoch, name))
-            && missing.clone().nth(tolerated_count).is_none()
-        {
+        if has_enough_contributors && is_expectation_reliable && awaited.peek().is_none() {
             return true;
         }
         if elapsed_ms < timing.seal_deadline_ms
@@ -192,16 +220,13 @@ impl Planner<'_> {
             return false;
         }
         // Overloaded links and slow nodes are no fault of the last members.
-        if self.millis_since_upload_event < timing.seal_deadline_ms / ARRIVAL_GAP_DIVISOR
-            && missing.clone().any(|name| !self.state.is_straggler(epoch, name))
-        {
-            return false;
-        }
-        let awaits_certificate = !self.needs_all_groups(epoch)
-            && elapsed_ms < timing.seal_deadline_ms + CERTIFICATE_TIMEOUT_MILLIS
-            && (missing.clone()).any(|name| {
-                open.accepted.contains_key(name) && !self.state.is_straggler(epoch, name)
-            });
-        !awaits_certificate && missing.nth(tolerated_count).is_none()
+        let Arrivals { last_event_millis, backlog_end_millis, .. } = *arrivals;
+        let gap_ms = timing.seal_deadline_ms / ARRIVAL_GAP_DIVISOR;
+        let is_arriving = last_event_millis.is_some_and(|millis| elapsed_ms < millis + gap_ms)
+            && elapsed_ms < MAX_BACKLOG_FACTOR * backlog_end_millis;
+        let awaits_spare = !self.needs_all_groups(epoch)
+            && elapsed_ms
+                < timing.seal_deadline_ms.max(backlog_end_millis) + CERTIFICATE_TIMEOUT_MILLIS;
+        !awaited.any(|name| is_arriving || awaits_spare && open.accepted.contains_key(name))
     }
 }

@@ -1,9 +1,11 @@
 //! What one group tells the others: signed statements about its committed state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{GroupState, MAX_OPEN_EPOCH_COUNT, Roster};
 use crate::acceptance::AcceptanceCertificate;
@@ -39,6 +41,7 @@ pub struct EpochStatements {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StatementSet {
     pub roster: Arc<Roster>,
+    #[serde(deserialize_with = "deserialize_epochs")]
     pub epochs: BTreeMap<Epoch, Arc<EpochStatements>>,
     /// Those of the submissions on which the seals differ. There are none in a normal epoch.
     pub certificates: Vec<Arc<AcceptanceCertificate>>,
@@ -46,6 +49,32 @@ pub struct StatementSet {
     pub last_entry: Option<Entry>,
     /// The first epoch for which the group is not fenced, once it knows that.
     pub fence_end_epoch: Option<Epoch>,
+}
+
+/// Stops at the limit, because empty statements take over 100 times as much memory as their encoding.
+fn deserialize_epochs<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<BTreeMap<Epoch, Arc<EpochStatements>>, D::Error> {
+    struct EpochVisitor;
+
+    impl<'de> Visitor<'de> for EpochVisitor {
+        type Value = BTreeMap<Epoch, Arc<EpochStatements>>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            write!(formatter, "statements of at most {MAX_OPEN_EPOCH_COUNT} epochs")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let mut epochs = BTreeMap::new();
+            for _ in 0..=MAX_OPEN_EPOCH_COUNT {
+                let Some((epoch, statements)) = entries.next_entry()? else { return Ok(epochs) };
+                epochs.insert(epoch, statements);
+            }
+            Err(A::Error::invalid_length(MAX_OPEN_EPOCH_COUNT as usize + 1, &self))
+        }
+    }
+
+    input.deserialize_map(EpochVisitor)
 }
 
 impl Rpc for StatementSet {
@@ -199,5 +228,24 @@ impl EpochStatements {
     /// Returns a value that never decreases from one of a group's statement sets to the next.
     pub(super) fn get_progress(&self) -> impl Ord + use<> {
         (self.approval.is_some(), self.outcome.get_progress(), self.manifest.get_progress())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rpc::{decode_message, encode_message};
+
+    #[test]
+    fn set_with_too_many_epochs_does_not_decode() {
+        let create_set = |epoch_count| StatementSet {
+            epochs: (0..epoch_count).map(|epoch| (Epoch(epoch), Arc::default())).collect(),
+            ..StatementSet::default()
+        };
+        let largest = create_set(MAX_OPEN_EPOCH_COUNT);
+        assert_eq!(decode_message(&encode_message(&largest)), Ok(largest));
+        let bytes = encode_message(&create_set(MAX_OPEN_EPOCH_COUNT + 1));
+        let error = decode_message::<StatementSet>(&bytes).map(drop).unwrap_err().to_string();
+        assert!(error.contains("at most 256 epochs"), "{error}");
     }
 }

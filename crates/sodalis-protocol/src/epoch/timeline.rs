@@ -33,7 +33,7 @@ impl fmt::Display for Stage {
             Self::Manifest => formatter.write_str("the agreement on the manifest"),
             Self::Slot => formatter.write_str("an evaluation slot"),
             Self::Evaluation => formatter.write_str("the evaluation"),
-            Self::Endorsement(group) => write!(formatter, "the vote of group {group}"),
+            Self::Endorsement(group) => write!(formatter, "the endorsement of group {group}"),
             Self::Signatures => formatter.write_str("signatures"),
             Self::Leader => formatter.write_str("a leader"),
         }

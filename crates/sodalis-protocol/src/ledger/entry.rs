@@ -179,7 +179,7 @@ pub enum EntryError {
     SignatureCount { epoch: Epoch, status: Status, expected: usize, received: usize },
     #[error(transparent)]
     Signature(#[from] SignatureError),
-    #[error("epoch {epoch}: the attached votes do not justify the status {status}")]
+    #[error("epoch {epoch}: the attached endorsements do not justify the status {status}")]
     Endorsements { epoch: Epoch, status: Status },
     #[error("epoch {epoch} used configuration {received}, which is not the one known for it")]
     Configuration { epoch: Epoch, received: Digest },

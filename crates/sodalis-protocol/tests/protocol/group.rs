@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    EvaluationQueue, GroupState, Planner, Record, StatementError, StatementReceipt, StatementSet,
-    StatementSigner, StatementStore, ViewTimers,
+    ArrivalsByEpoch, EvaluationQueue, GroupState, Planner, Record, StatementError,
+    StatementReceipt, StatementSet, StatementSigner, StatementStore, ViewTimers,
 };
 use sodalis_protocol::ledger::{Entry, Manifest};
 use sodalis_protocol::rpc::encode_value;
@@ -31,7 +31,7 @@ pub fn create_default_planner<'a>(
         store,
         unix_millis: 0,
         leadership_millis: 0,
-        millis_since_upload_event: u64::MAX,
+        arrivals: const { &ArrivalsByEpoch::new() },
         queue: const { &EvaluationQueue::new() },
         view_timers: const { &ViewTimers::new() },
         silent_groups: GroupSet::default(),
@@ -65,7 +65,10 @@ impl Group {
     }
 
     pub fn with_groups(id: GroupId, groups: GroupSet) -> Self {
-        let consortium = TestConsortium::with_groups(groups, 20, |_| {}).consortium;
+        Self::with_consortium(id, TestConsortium::with_groups(groups, 20, |_| {}).consortium)
+    }
+
+    pub fn with_consortium(id: GroupId, consortium: Arc<Consortium>) -> Self {
         Self {
             id,
             state: GroupState::new(consortium.get_genesis()),

@@ -11,6 +11,7 @@ mod placement;
 mod proposals;
 mod restarts;
 mod results;
+mod seal_arrivals;
 mod sealing;
 mod stored_formats;
 mod tenure;

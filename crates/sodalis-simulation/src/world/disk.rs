@@ -76,6 +76,11 @@ impl FileSystem {
         self.files.keys().cloned().collect()
     }
 
+    /// Returns the sum of the lengths of the files as of their last sync.
+    pub fn count_synced_bytes(&self) -> usize {
+        self.files.values().map(|file| file.lock().get_synced_length()).sum()
+    }
+
     fn sync_directory(&mut self, directory: &str) {
         for path in self.changed_paths.extract_if(.., |path| get_directory(path) == directory) {
             match self.files.get(&path) {

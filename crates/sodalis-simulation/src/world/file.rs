@@ -46,6 +46,10 @@ impl File {
         self.current.length
     }
 
+    pub fn get_synced_length(&self) -> usize {
+        self.durable.length
+    }
+
     pub fn set_length(&mut self, length: usize) {
         let removed_pages = self.current.pages.range(length / PAGE_BYTES..);
         self.dirty_pages.extend(removed_pages.map(|(index, _)| index));

@@ -53,7 +53,7 @@ fn count_gate_bytes(
     let mut log = world.0.announcements.lock();
     let announcements = log.entry((request.attempt_id, endpoints.map(|it| it.index))).or_default();
     let (mut prepared_bytes, mut other_bytes) = (0, 0);
-    for (part, number) in message.attachments.iter().zip(request.sequence_number..) {
+    for (part, number) in message.attachments.iter().zip(request.sequence_number..=u64::MAX) {
         match MessageKind::parse_header(part) {
             Some(MessageKind::Announcement) => {
                 announcements.insert(number, part.len() == IDLE_TIME_ANNOUNCEMENT_BYTES);

@@ -71,6 +71,31 @@ fn shares_of_a_prompt_upload_never_reach_the_disk() {
     });
 }
 
+#[test]
+fn shares_of_a_slow_upload_are_not_synced_and_a_power_loss_costs_no_receipt() {
+    for seed in 0..10 {
+        run_simulation(seed, async |world| {
+            let stall = [("c", Behavior::Stall)];
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
+            let machine = fixture.get_machine("m01");
+            fixture.sleep_until(FIRST_EPOCH, 700).await;
+            assert!(!fixture.has_shares(FIRST_EPOCH));
+            let synced_bytes = machine.file_system.lock().count_synced_bytes();
+            fixture.sleep_until(FIRST_EPOCH, 1500).await;
+            assert!(fixture.has_shares(FIRST_EPOCH));
+            assert_eq!(machine.file_system.lock().count_synced_bytes(), synced_bytes);
+
+            machine.cut_power();
+            fixture.state.lock().behaviors.clear();
+            machine.start_process();
+            fixture.sleep_until(FIRST_EPOCH, 2000).await;
+            let state = fixture.get_record(FIRST_EPOCH).await.get_state();
+            assert_eq!(state, SubmissionState::Acknowledged, "seed={seed}");
+        });
+    }
+}
+
 /// The header leaves after 250 ms, and all shares are stored 700 ms later.
 #[test]
 fn gateway_that_crashes_just_after_its_header_resends_the_shards_that_did_not_arrive() {

@@ -288,7 +288,8 @@ impl UploadDriver {
         let wait_duration = (MIN_POLL_DURATION * (1 + u32::from(is_certified || awaits_others)))
             .max(self.get_poll_duration())
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
-        let allowance = compute_load_allowance(member_count) * u32::from(self.has_acceptance());
+        let allowance =
+            compute_load_allowance(member_count) / (2 - u32::from(self.has_acceptance()));
         (wait_duration, wait_duration + response_timeout + allowance)
     }
 

@@ -223,6 +223,10 @@ impl GroupUpload {
             {
                 upload.state = ShardState::Unsent;
             }
+            // A group that returns would refuse the shards of every open epoch while it catches up.
+            Err(CallError::Connection(_)) if self.failed_poll_count >= MIN_FAILED_POLL_COUNT => {
+                upload.state = ShardState::Unsent;
+            }
             Err(_) => {
                 upload.state = ShardState::Unsent;
                 let exponent = upload.transmission_count.saturating_sub(is_disconnected.into());
@@ -587,6 +591,21 @@ mod tests {
             for _ in 0..failed_poll_count {
                 upload.handle_header_error(&error);
             }
+            upload.actions.clear();
+            upload.handle_shard_result(0, Err(error.clone()));
+            let retry_count = take_delays(&mut upload, 0).len();
+            upload.handle_progress(&BTreeSet::new(), None, Duration::ZERO);
+            assert_eq!([retry_count, take_delays(&mut upload, 0).len()], expected_counts);
+        }
+    }
+
+    #[test]
+    fn unreachable_group_gets_no_shard_again_until_a_poll_succeeds() {
+        let failure = ConnectionFailure { cause: "refused".to_owned(), was_established: false };
+        let error = CallError::Connection(failure);
+        for (failed_poll_count, expected_counts) in [(1, [1, 0]), (MIN_FAILED_POLL_COUNT, [0, 1])] {
+            let mut upload = start_upload();
+            (0..failed_poll_count).for_each(|_| _ = upload.handle_header_error(&error));
             upload.actions.clear();
             upload.handle_shard_result(0, Err(error.clone()));
             let retry_count = take_delays(&mut upload, 0).len();

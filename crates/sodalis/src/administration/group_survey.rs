@@ -36,14 +36,26 @@ impl GroupSurvey {
 
     /// Returns the groups that have a leader, take part in the current epochs, and have no overdue one.
     pub fn list_healthy_groups(&self, consortium: &Consortium) -> GroupSet {
-        self.select_groups(|status| {
+        let groups = self.select_groups(|status| {
             let epoch = status.head.next_epoch;
             let waited_millis =
                 status.unix_millis.saturating_sub(consortium.get_close_millis(epoch));
             status.leader.is_some()
                 && !status.is_fenced
                 && waited_millis < consortium.get_configuration(epoch).timing.vote_deadline_ms
-        })
+        });
+        groups.into_iter().filter(|&group| !self.awaits_successor(group, consortium)).collect()
+    }
+
+    /// Returns whether `group` has lost its operator. The successor answers before its version starts,
+    /// but the other groups probe only the nodes of the lost one.
+    fn awaits_successor(&self, group: GroupId, consortium: &Consortium) -> bool {
+        let witnesses = self.select_groups(|status| {
+            let mut pending = consortium.list_versions_from(status.head.next_epoch).skip(1);
+            status.liveness.suspected_groups.contains(&group)
+                && pending.any(|version| version.replaced_group == Some(group))
+        });
+        witnesses.len() >= consortium.get_latest().get_quorums().one_honest
     }
 
     /// Returns `None` for a consortium of three groups, and if fewer than three have answered.
@@ -53,5 +65,62 @@ impl GroupSurvey {
         Turn::adopt_turns(turns)
             .get_spare(self.answers.iter().map(|(group, _)| *group).collect())
             .filter(|_| has_quorum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::GroupId::C;
+    use sodalis_protocol::ledger::{Outcome, UnsignedEntry};
+    use sodalis_protocol::liveness::GroupReport;
+    use sodalis_protocol::testing::{TestConsortium, create_roster};
+    use sodalis_protocol::{Digest, Party};
+
+    use super::*;
+
+    /// Returns the answers of four groups, of which `witness_count` get no answer from group c.
+    fn create_survey(consortium: &Consortium, witness_count: usize) -> GroupSurvey {
+        let create_answer = |group: GroupId| {
+            let suspected_groups = (group.get_index() < witness_count).then_some(C);
+            let (head, roster) = (consortium.get_genesis(), create_roster(3, &[]));
+            let status = GroupStatus {
+                unix_millis: consortium.get_start_millis(head.next_epoch),
+                error_millis: [0; 2],
+                is_time_confirmed: true,
+                leader: Some(roster.nodes[0].name.clone()),
+                roster,
+                head,
+                configuration_version: consortium.get_latest().version,
+                epoch_to_announce: None,
+                liveness: GroupReport {
+                    suspected_groups: suspected_groups.into_iter().collect(),
+                    ..GroupReport::default()
+                },
+                silent_groups: GroupSet::default(),
+                is_fenced: false,
+            };
+            (group, Ok((Peer { party: Party::Group(group), address: String::new() }, status)))
+        };
+        GroupSurvey { answers: GroupSet::FOUR.into_iter().map(create_answer).collect() }
+    }
+
+    #[test]
+    fn pending_successor_of_a_lost_operator_is_not_healthy() {
+        let (keys, epoch) =
+            (TestConsortium::with_groups(GroupSet::FOUR, 5, |_| {}), TestConsortium::FIRST_EPOCH);
+        let successor_key = TestConsortium::get_rotated_key(&Party::Group(C));
+        let mut version = keys.consortium.get_latest().create_successor(epoch + 1);
+        version.replaced_group = Some(C);
+        version.groups.c.signing_key = successor_key.get_public_key();
+        let mut proposal = TestConsortium::sign_proposal(version);
+        proposal.sign(&successor_key);
+        let entry =
+            UnsignedEntry::new(epoch, Digest::default(), Outcome::Failed, Some(proposal.into()));
+        let mut history = Consortium::clone(&keys.consortium);
+        history.apply_entry(&keys.sign_entry(entry)).unwrap();
+
+        let list_healthy = |count| create_survey(&history, count).list_healthy_groups(&history);
+        assert_eq!(list_healthy(1), GroupSet::FOUR, "one group's report may be false");
+        assert_eq!(list_healthy(2), GroupSet::FOUR.without(C));
     }
 }

@@ -6,8 +6,9 @@ use sodalis_protocol::config::MIN_REPORTERS;
 /// The most members for each `min_reporters` from 3 on. `journal/min-reporters.md` has the false
 /// listings at each size.
 const MAX_MEMBER_COUNTS: [usize; 4] = [200, 500, 1000, 2000];
-/// From this many members on, the large layout saves a group over a quarter of its bytes.
-const MIN_LARGE_LAYOUT_MEMBER_COUNT: usize = 400;
+/// With more members, the default layout's uploads fill the links of eight nodes a group. With 400, the
+/// large layout's gates overload three nodes; see `journal/four-groups-on-machines.md`.
+const MAX_DEFAULT_LAYOUT_MEMBER_COUNT: usize = 1000;
 
 fn recommend_min_reporters(member_count: usize) -> usize {
     MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
@@ -34,7 +35,7 @@ pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
             configuration.min_reporters
         ));
     }
-    if member_count >= MIN_LARGE_LAYOUT_MEMBER_COUNT
+    if member_count > MAX_DEFAULT_LAYOUT_MEMBER_COUNT
         && configuration.layout.compact_root_votes.is_none()
     {
         recommendations.push(format!(
@@ -59,9 +60,9 @@ mod tests {
             (5, 3, LayoutPreset::Default, &[]),
             (200, 3, LayoutPreset::Default, &[]),
             (201, 3, LayoutPreset::Default, &["min_reporters = 4"]),
-            (400, 3, LayoutPreset::Default, &["min_reporters = 4", "--layout large"]),
-            (400, 4, LayoutPreset::Large, &[]),
-            (1000, 5, LayoutPreset::Default, &["--layout large"]),
+            (400, 3, LayoutPreset::Default, &["min_reporters = 4"]),
+            (1000, 5, LayoutPreset::Default, &[]),
+            (1001, 5, LayoutPreset::Default, &["min_reporters = 6", "--layout large"]),
             (2000, 5, LayoutPreset::Large, &["min_reporters = 6 and min_contributors = 6"]),
         ];
         let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();

@@ -1,10 +1,18 @@
 //! `sodalis group`.
 
+use std::time::Duration;
+
 use sodalis_aggregator::{ChangeNodes, FoundGroup, SetMaintenance};
-use sodalis_protocol::Name;
+use sodalis_net::CallError;
+use sodalis_protocol::{GroupId, Name};
+use tokio::time::{Instant, sleep};
 
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::maintenance::start_maintenance;
+
+/// How long `init` waits for nodes that have just started to elect a leader and catch up.
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+const START_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,12 +56,11 @@ enum Maintenance {
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
     let group = connection.get_own_group()?;
-    let (_, status) = connection.query_group(group).await?;
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
         Action::Remove { name } => ChangeNodes::Remove(name),
         Action::Init => {
-            connection.call_group(group, &FoundGroup).await?;
+            found_group(&connection, group).await?;
             println!("group {group} is initialized");
             return Ok(());
         }
@@ -64,6 +71,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             return connection.call_group(group, &SetMaintenance(false)).await;
         }
         Action::List => {
+            let (_, status) = connection.query_group(group).await?;
             for node in status.roster.nodes {
                 let role = match node.is_voter {
                     true if status.leader.as_ref() == Some(&node.name) => "leader",
@@ -77,4 +85,18 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     };
     connection.call_group(group, &request).await
+}
+
+/// Repeats the call after temporary errors, for `START_TIMEOUT`.
+async fn found_group(connection: &Connection, group: GroupId) -> anyhow::Result<()> {
+    let deadline = Instant::now() + START_TIMEOUT;
+    let is_temporary =
+        |error: &anyhow::Error| error.downcast_ref().is_some_and(CallError::is_retryable);
+    loop {
+        match connection.call_group(group, &FoundGroup).await {
+            Err(error) if is_temporary(&error) && Instant::now() < deadline => {}
+            result => return result,
+        }
+        sleep(START_RETRY_INTERVAL).await;
+    }
 }

@@ -1,9 +1,10 @@
 //! Faults of real disks and processes that take minutes, and that the simulation cannot model.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -14,7 +15,9 @@ use rand::{Rng, SeedableRng};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::Status;
 
-use crate::support::{TestCluster, create_command, create_probes, send_signal, wait_until};
+use crate::support::{
+    TestCluster, create_command, create_probes, format_all, send_signal, wait_until,
+};
 
 const NODES: [&str; 9] = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
 const GATEWAYS: [&str; 6] = ["m01", "m02", "m03", "m04", "m05", "m06"];
@@ -137,6 +140,89 @@ fn damage_to_the_databases_of_running_processes_ends_none_and_fails_no_epoch() {
     for epoch in (first_epoch.0..cluster.get_current_epoch().0).map(Epoch) {
         assert_eq!(cluster.wait_for_result(epoch).status, Status::Published, "epoch {epoch}");
     }
+}
+
+/// Starts a second process with the name and keys of the node `name`, on other ports.
+fn spawn_duplicate(cluster: &TestCluster, name: &str, has_data: bool) -> Child {
+    let process = cluster.get_process(name);
+    let original = process.data_dir.parent().unwrap();
+    let directory = original.with_file_name(format!("{name}-duplicate-{has_data}"));
+    // The pause makes the copy of the databases consistent.
+    send_signal(process.pid, Signal::SIGSTOP);
+    let status = Command::new("cp").arg("-a").args([original, &directory]).status().unwrap();
+    send_signal(process.pid, Signal::SIGCONT);
+    assert!(status.success(), "cannot copy {original:?}");
+    if !has_data {
+        fs::remove_dir_all(directory.join("data")).unwrap();
+    }
+    let config_path = directory.join("config.toml");
+    let mut text = fs::read_to_string(&config_path).unwrap();
+    let config: toml::Table = text.parse().unwrap();
+    let listeners = ["listen", "http_listen"].map(|key| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("\"{}\"", listener.local_addr().unwrap());
+        text = text.replace(&config[key].to_string(), &address);
+        listener
+    });
+    drop(listeners);
+    fs::write(&config_path, text).unwrap();
+    let mut command = create_command("aggregator --config");
+    command.arg(config_path).env("SODALIS_SUPERVISOR_PID", std::process::id().to_string());
+    command.stderr(File::create(directory.join("log")).unwrap()).spawn().unwrap()
+}
+
+/// Each original is restarted after its duplicate has ended, as `docs/known-issues.md` advises.
+#[test]
+#[ignore = "extended: runs six duplicates for 14 s each"]
+fn duplicate_of_a_running_node_changes_no_result_and_fails_no_epoch() {
+    let mut cluster = TestCluster::start_processes("--members 6");
+    let first_epoch = cluster.wait_for_contributors(6).epoch;
+    // One of the three nodes is the leader.
+    for (index, name) in ["a1", "a2", "a3"].repeat(2).into_iter().enumerate() {
+        let mut duplicate = spawn_duplicate(&cluster, name, index < 3);
+        let source = format!("11.0.{index}.7");
+        let records = [0, 1, 2].map(|it| (GATEWAYS[it], create_probes(it, &source, 5)));
+        let start_epoch = cluster.get_current_epoch();
+        cluster.send_continuously(&records, || sleep(Duration::from_secs(14)));
+        let end_epoch = cluster.get_current_epoch();
+        assert_eq!(duplicate.try_wait().unwrap(), None, "the duplicate of {name} has ended");
+        duplicate.kill().unwrap();
+        duplicate.wait().unwrap();
+        assert!(NODES.iter().all(|name| cluster.is_running(name)), "an original node has ended");
+        cluster.stop_process(name, Signal::SIGTERM);
+        cluster.restart_process(name);
+        for epoch in (start_epoch.0 + 2..end_epoch.0).map(Epoch) {
+            let result = cluster.wait_for_result(epoch);
+            let hosts = Vec::from_iter(result.sources.iter().flat_map(|it| format_all(&it.hosts)));
+            let label = format!("duplicate {index}, epoch {epoch}: {:?}", result.reason);
+            assert_eq!(hosts, [format!("{source}/32")], "{label}");
+        }
+        cluster.wait_for_contributors(6);
+    }
+    for epoch in (first_epoch.0..cluster.get_current_epoch().0).map(Epoch) {
+        let result = cluster.wait_for_result(epoch);
+        assert_eq!((result.status, result.contributors.len()), (Status::Published, 6), "{epoch}");
+    }
+}
+
+/// An open defect. The group keeps the address of the process that started last.
+#[test]
+#[ignore = "extended: runs two duplicates for 14 s each, and then waits for 30 s"]
+#[should_panic(expected = "an original node stays down")]
+fn original_node_rejoins_its_group_after_its_duplicate_has_ended() {
+    let cluster = TestCluster::start_processes("");
+    // At least one of the two nodes is a follower.
+    for name in ["a1", "a2"] {
+        let mut duplicate = spawn_duplicate(&cluster, name, true);
+        sleep(Duration::from_secs(14));
+        duplicate.kill().unwrap();
+        duplicate.wait().unwrap();
+    }
+    sleep(Duration::from_secs(30));
+    let mut command = create_command("group list --config");
+    let output = command.arg(cluster.get_process_path("a3", "config.toml")).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(text.matches(" live").count(), 3, "an original node stays down: {text}");
 }
 
 /// An open defect. The message has the page counts after a second period of pauses too.

@@ -131,6 +131,23 @@ fn gateway_continues_the_history_of_every_release_that_has_one() {
     }
 }
 
+/// Up to 0.3.0, a backup has no database. It has the ledger in the format of a data directory, and the
+/// response of `/v1/events`.
+#[test]
+fn gateway_restores_the_events_and_the_history_from_a_backup_of_every_release() {
+    for release in list_releases().into_iter().filter(|release| !release.ends_with("0.1.0")) {
+        let directory = copy_fixture(&release.join("history"), "");
+        run_script(directory.path(), "tar -xzf data.tar.gz data/ledger; cp events.jsonl data/");
+        let gateway = TestGateway::start_in(Arc::new(directory), "");
+        let expected: Value = gateway.read_file("history.json").parse().unwrap();
+        let history = wait_until("the history has the ledger's newest epochs", || {
+            Some(fetch_history(&gateway)).filter(|found| found["searched"] == expected["searched"])
+        });
+        assert_eq!(history, expected);
+        assert_eq!(gateway.fetch_text("/v1/events"), gateway.read_file("events.jsonl"));
+    }
+}
+
 fn fetch_history(gateway: &TestGateway) -> Value {
     wait_until("the history has 12.0.0.1", || {
         let history = gateway.fetch_json("/v1/explain/12.0.0.1")["history"].take();

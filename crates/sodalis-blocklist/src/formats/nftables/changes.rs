@@ -28,10 +28,22 @@ pub struct SetId {
     pub prefix_length: u8,
 }
 
+/// An update holds two copies of every element. Packed, each takes 25 bytes instead of 40.
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(C, packed)]
 pub struct Element {
     pub address: IpAddr,
-    pub expires: Timestamp,
+    expiry_millis: i64,
+}
+
+impl Element {
+    fn new(address: IpAddr, expires: Timestamp) -> Self {
+        Self { address, expiry_millis: expires.as_millisecond() }
+    }
+
+    pub fn get_expiry(self) -> Timestamp {
+        Timestamp::from_millisecond(self.expiry_millis).unwrap_or(Timestamp::MAX)
+    }
 }
 
 /// In the order in which an update applies them.
@@ -91,7 +103,7 @@ impl LoadedSets {
 
     fn append_element(&mut self, rule_index: u8, prefix: IpNet, expires: Timestamp) {
         let set_id = SetId { rule_index, prefix_length: prefix.prefix_len() };
-        let element = Element { address: prefix.addr(), expires };
+        let element = Element::new(prefix.addr(), expires);
         match self.0.iter_mut().find(|(other_id, _)| *other_id == set_id) {
             Some((_, elements)) => elements.push(element),
             None => self.0.push((set_id, vec![element])),
@@ -107,25 +119,26 @@ fn compare_set(
     expected: &mut [Element],
     now: Timestamp,
 ) -> Vec<Change> {
+    let now_millis = now.as_millisecond();
     let [renewal_limit, urgency_limit] = [RENEWAL_MARGIN, URGENT_RENEWAL_MARGIN]
-        .map(|margin| now.checked_add(margin).unwrap_or(Timestamp::MAX));
+        .map(|margin| now_millis + margin.as_millis() as i64);
     let mut early_renewals = 0..MIN_EARLY_RENEWAL_COUNT.max(loaded.len() / EARLY_RENEWAL_DIVISOR);
     let (mut changes, mut is_verified) = (Vec::<Change>::new(), false);
     for pair in join_sorted(loaded, expected, |old| old.address, |new| new.address) {
         let (operation, element) = match pair {
-            (Some(old), None) if old.expires > now => (Operation::Remove, *old),
+            (Some(old), None) if old.expiry_millis > now_millis => (Operation::Remove, *old),
             (Some(old), None) => (Operation::RemoveExpired, *old),
             (None, Some(new)) => (Operation::Add, *new),
-            (Some(old), Some(new)) if !is_verified && old.expires > urgency_limit => {
+            (Some(old), Some(new)) if !is_verified && old.expiry_millis > urgency_limit => {
                 is_verified = true;
                 (Operation::Verify, *new)
             }
-            (Some(old), Some(new)) if old.expires != new.expires => {
-                let is_due = new.expires < old.expires
-                    || old.expires <= urgency_limit
-                    || (old.expires <= renewal_limit && early_renewals.next().is_some());
+            (Some(old), Some(new)) if old.expiry_millis != new.expiry_millis => {
+                let is_due = new.expiry_millis < old.expiry_millis
+                    || old.expiry_millis <= urgency_limit
+                    || (old.expiry_millis <= renewal_limit && early_renewals.next().is_some());
                 if !is_due {
-                    new.expires = old.expires;
+                    new.expiry_millis = old.expiry_millis;
                     continue;
                 }
                 (Operation::Renew, *new)
@@ -157,20 +170,19 @@ mod tests {
         let (mut loaded, mut kernel) = (Vec::new(), BTreeMap::new());
         for second in (0..1300).step_by(5) {
             let (first_host, expires) = (second / 10 * 50, get_time(second / 10 * 10 + 600));
-            let create_element =
-                |host| Element { address: Ipv4Addr::from_bits(host).into(), expires };
+            let create_element = |host| Element::new(Ipv4Addr::from_bits(host).into(), expires);
             let mut expected =
                 Vec::from_iter((first_host..first_host + HOST_COUNT).map(create_element));
             let changes = compare_set(set_id, &loaded, &mut expected, get_time(second));
             let change_count: usize = changes.iter().map(|change| change.elements.len()).sum();
             assert!(second == 0 || change_count < 2500, "second={second}: {change_count} changes");
             for Change { operation, elements, .. } in changes {
-                for Element { address, expires } in elements {
+                for element @ Element { address, .. } in elements {
                     if operation != Operation::Add {
                         kernel.remove(&address).unwrap();
                     }
                     if !matches!(operation, Operation::Remove | Operation::RemoveExpired) {
-                        kernel.entry(address).or_insert(expires);
+                        kernel.entry(address).or_insert(element.get_expiry());
                     }
                 }
             }

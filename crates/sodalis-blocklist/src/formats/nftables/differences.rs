@@ -148,7 +148,7 @@ impl NftablesDifferences {
             writeln!(output, " }}")?;
         }
         if !matches!(operation, Operation::Remove | Operation::RemoveExpired) {
-            let elements = elements.iter().map(|element| (element.address, element.expires));
+            let elements = elements.iter().map(|element| (element.address, element.get_expiry()));
             write_additions(output, &name, elements, context.now)?;
         }
         Ok(())

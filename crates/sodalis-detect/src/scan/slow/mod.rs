@@ -19,16 +19,12 @@ pub use self::log::{LogChanges, ProbeLog};
 use self::schedule::Schedule;
 use crate::address::{AddressFamily, RangeSet};
 use crate::report::output::Output;
-use crate::scan::noise::Depth;
-use crate::scan::row::{COUNT_SCALE, Row};
+use crate::scan::row::Row;
 use crate::scan::targets::Target;
 use crate::scan::unused_space::table::Table;
 use crate::secret::{NoiseKey, SecretLimit};
 use crate::settings::{Rules, Structure};
 
-/// Once the window is nearly full, the new hosts of a whole window may take this part of its capacity. So
-/// a spoofed flood does not keep later scanners out.
-const RESERVE_DIVISOR: usize = 8;
 /// Beyond [`get_max_entry_count`], a host adds this many returns to its first target. They show that it is
 /// a client that goes through a long list of addresses again and again.
 const MAX_RETURN_COUNT: u32 = rule::MIN_RETRY_COUNT as u32;
@@ -36,8 +32,7 @@ const MAX_RETURN_COUNT: u32 = rule::MIN_RETRY_COUNT as u32;
 /// The probes of an epoch that has been closed.
 pub struct ClosedProbes<F: AddressFamily> {
     pub tables: Vec<Table<F>>,
-    /// Whether many of them are spoofed.
-    pub is_noisy: bool,
+    /// Whether a memory limit has dropped some of them.
     pub has_lost_probes: bool,
 }
 
@@ -73,6 +68,8 @@ pub struct SlowScans<F: AddressFamily> {
     /// The entries of all segments of `log`.
     entry_count: usize,
     hosts: HashMap<F::Host, HostState>,
+    /// The epoch from which the size limit is drawn: the first since the start or the last overflow.
+    limit_epoch: Option<Epoch>,
     /// The votes of the open epoch, if they have been computed ahead of its close.
     prepared_votes: Option<(Epoch, Output)>,
 }
@@ -133,11 +130,9 @@ impl<F: AddressFamily> SlowScans<F> {
     }
 
     fn append_segment(&mut self, epoch: Epoch, mut entries: Vec<Entry<F>>) {
-        if !entries.is_empty() {
-            entries.sort_by_cached_key(|entry| self.schedule.get_phase::<F>(entry.get_host()));
-            self.entry_count += entries.len();
-            self.log.segments.push_back(Segment { epoch, entries: entries.into() });
-        }
+        entries.sort_by_cached_key(|entry| self.schedule.get_phase::<F>(entry.get_host()));
+        self.entry_count += entries.len();
+        self.log.segments.push_back(Segment { epoch, entries: entries.into() });
     }
 
     /// Removes the segments that neither `epoch` nor a later one votes on, and those after `epoch`.
@@ -163,58 +158,76 @@ impl<F: AddressFamily> SlowScans<F> {
     }
 
     /// Adds the `probes` of the closed `epoch`. Returns the number of hosts that had no room.
+    ///
+    /// No limit selects among hosts, because a prober would count which of its own remain, and subtract.
+    /// An epoch with the hosts of a spoofed flood is skipped whole, and a full log is discarded whole.
     pub fn add_probes(
         &mut self,
         epoch: Epoch,
-        probes: ClosedProbes<F>,
+        ClosedProbes { mut tables, has_lost_probes }: ClosedProbes<F>,
         noise_key: &NoiseKey,
         rules: &Rules,
     ) -> usize {
         self.remove_expired_segments(epoch);
-        // A hash table that has just doubled has over two slots for each host.
-        let (entry_bytes, host_bytes) =
-            (size_of::<Entry<F>>(), 2 * size_of::<(F::Host, HostState)>());
+        tables.iter_mut().for_each(Table::sort_rows);
+        let host_count = tables.iter().map(|table| table.count_hosts_and_sources()[0]).sum();
         let capacity = rules.get_budget_bytes(Structure::SlowWindow);
-        let open_capacity = noise_key.draw_varying_limit(
-            SecretLimit::SlowWindowBytes,
+        let max_epoch_bytes = noise_key.draw_varying_limit(
+            SecretLimit::SlowEpochBytes,
             epoch.0 as u32,
-            capacity / 2..capacity - capacity / RESERVE_DIVISOR,
+            capacity / 16..capacity / 8,
         );
-        let reserve_bytes = capacity / RESERVE_DIVISOR / self.schedule.epoch_count as usize;
-        let mut reserve_count = (reserve_bytes / (entry_bytes + host_bytes)).max(1);
-        let (mut entries, mut refused_count) = (Vec::new(), 0);
-        let threshold = u64::from(rules.scan_min_probes) * COUNT_SCALE;
-        // The partitions take turns at being first, so that the reserve favours no source.
-        let mut tables = probes.tables;
-        tables.rotate_left(epoch.0 as usize % F::PARTITION_COUNT);
-        for mut table in tables {
-            table.sort_rows();
-            table.visit_blocks(|rows, tallies| {
-                if probes.is_noisy
-                    && let Some(noise) = table.estimate_probe_noise(tallies)
-                {
-                    noise.mark_noise::<F>(tallies, threshold);
-                }
-                for tally in tallies.iter().filter(|tally| tally.depth == Depth::Host) {
-                    let rows = &rows[tally.get_row_range()];
-                    let byte_count = (self.entry_count + entries.len()) * entry_bytes
-                        + self.hosts.len() * host_bytes;
-                    let needs_reserve =
-                        byte_count >= open_capacity && !self.hosts.contains_key(&{ rows[0].host });
-                    if byte_count >= capacity || (needs_reserve && reserve_count == 0) {
-                        refused_count += 1;
-                    } else {
-                        reserve_count -= usize::from(needs_reserve);
-                        self.add_host_rows(rows, epoch, rules, &mut entries);
-                    }
-                }
-            });
-        }
-        if refused_count > 0 || probes.has_lost_probes {
+        let is_skipped =
+            has_lost_probes || Self::count_bytes(host_count, host_count) > max_epoch_bytes;
+        let dropped_count = if is_skipped {
+            host_count
+        } else {
+            let max_bytes = self.draw_size_limit(epoch, capacity, noise_key);
+            self.append_tables(epoch, &tables, max_bytes, rules)
+        };
+        if is_skipped || dropped_count > 0 {
             self.log.last_incomplete_epoch = Some(epoch);
         }
+        dropped_count
+    }
+
+    fn count_bytes(entry_count: usize, host_count: usize) -> usize {
+        // A hash table that has just doubled has over two slots for each host.
+        entry_count * size_of::<Entry<F>>() + host_count * 2 * size_of::<(F::Host, HostState)>()
+    }
+
+    /// Returns the size at which the log overflows. Each overflow shows a prober one sum of the ordinary
+    /// probes and of two secrets. The limit is new after each overflow, so that sums cannot be subtracted.
+    /// The padding is constant, so that they cannot be averaged. It grows with the segments as ordinary
+    /// probes do, so that filling a discarded log does not show it by itself.
+    fn draw_size_limit(&mut self, epoch: Epoch, capacity: usize, noise_key: &NoiseKey) -> usize {
+        let (time, quarter) = (self.limit_epoch.get_or_insert(epoch).0 as u32, capacity / 4);
+        let padding = noise_key.draw_varying_limit(SecretLimit::SlowPaddingBytes, 0, 0..quarter);
+        noise_key.draw_varying_limit(SecretLimit::SlowWindowBytes, time, 3 * quarter..capacity)
+            - (padding * self.log.segments.len() / self.schedule.epoch_count as usize).min(padding)
+    }
+
+    /// Appends the segment of `epoch`, even if it is empty. If that exceeds `max_bytes`, discards the log
+    /// instead, and returns the number of its hosts.
+    fn append_tables(
+        &mut self,
+        epoch: Epoch,
+        tables: &[Table<F>],
+        max_bytes: usize,
+        rules: &Rules,
+    ) -> usize {
+        let mut entries = Vec::new();
+        let rows = tables.iter().map(Table::get_rows);
+        for rows in rows.flat_map(|rows| rows.chunk_by(|a, b| a.get_host() == b.get_host())) {
+            self.add_host_rows(rows, epoch, rules, &mut entries);
+            if Self::count_bytes(self.entry_count + entries.len(), self.hosts.len()) > max_bytes {
+                let discarded_count = self.hosts.len();
+                *self = Self { schedule: self.schedule, ..Self::default() };
+                return discarded_count;
+            }
+        }
         self.append_segment(epoch, entries);
-        refused_count
+        0
     }
 
     /// Appends to `entries` those targets among the `rows` of one host that can still change its verdict.

@@ -1,8 +1,9 @@
 //! Renders the body of a request from the `template` of a webhook.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
+use bytes::BufMut;
 use minijinja::value::Serde;
-use minijinja::{Environment, Output, State, Value, context};
+use minijinja::{Environment, ErrorKind, Output, State, Value, context};
 use serde::de::IgnoredAny;
 use serde_json::json;
 use sodalis_history::{Event, EventType};
@@ -12,6 +13,9 @@ use super::sentences::{describe_change, join_sentences};
 
 const TEMPLATE_NAME: &str = "template";
 const VARIABLES: [&str; 4] = ["member", "text", "events", "compacted"];
+/// For one body. A request has up to about 3,000 events, so each may take thousands of instructions.
+const MAX_INSTRUCTION_COUNT: u64 = 10_000_000;
+const MAX_BODY_BYTES: usize = 16 << 20;
 
 pub struct BodyTemplate(Box<Environment<'static>>);
 
@@ -20,6 +24,7 @@ impl BodyTemplate {
     pub fn compile_source(source: &str, types: &[EventType]) -> anyhow::Result<Self> {
         let mut environment = Environment::new();
         environment.set_formatter(write_escaped);
+        environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
         environment.add_template_owned(TEMPLATE_NAME, source.to_owned())?;
         for name in environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false) {
             ensure!(
@@ -47,18 +52,30 @@ impl BodyTemplate {
         let events: Vec<Event> =
             events.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?;
         let sentences = events.iter().map(|event| describe_change(&event.change));
-        let body = self.0.get_template(TEMPLATE_NAME)?.render(context! {
+        let variables = context! {
             member => member.to_string(),
             text => join_sentences(sentences, events.len()),
             events => Value::from(Serde(&events)),
             compacted => *has_gap,
-        })?;
+        };
+        let mut output = Vec::new().limit(MAX_BODY_BYTES).writer();
+        let template = self.0.get_template(TEMPLATE_NAME)?;
+        template.render_captured_to(variables, &mut output).map_err(describe_error)?;
+        let body = String::from_utf8(output.into_inner().into_inner())?;
         if body.trim().is_empty() {
             return Ok(None);
         }
         serde_json::from_str::<IgnoredAny>(&body)
             .context("the body that template renders is not JSON; put each text between quotes")?;
         Ok(Some(body))
+    }
+}
+
+fn describe_error(error: minijinja::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::OutOfFuel => anyhow!("template runs over {MAX_INSTRUCTION_COUNT} instructions"),
+        ErrorKind::WriteFailure => anyhow!("template renders over {MAX_BODY_BYTES} bytes"),
+        _ => error.into(),
     }
 }
 
@@ -72,7 +89,8 @@ fn write_escaped(
     use minijinja::value::ValueKind::{Bool, None, Number};
     let text = match value.kind() {
         _ if value.is_safe() => value.to_string(),
-        Bool | None | Number => json!(value).to_string(),
+        // `json!` would panic on an integer of over 64 bits.
+        Bool | None | Number => serde_json::to_string(value).map_err(|_| std::fmt::Error)?,
         _ => {
             let quoted = json!(value.to_string()).to_string();
             quoted[1..quoted.len() - 1].to_owned()
@@ -106,6 +124,23 @@ mod tests {
         let message = EventMessage { member: "m01".parse().unwrap(), has_gap: false, events };
         let template = BodyTemplate::compile_source(source, &EventType::ALL).unwrap();
         template.render_body(&message).unwrap().map(|body| body.parse().unwrap())
+    }
+
+    #[test]
+    fn template_that_exceeds_a_limit_is_refused() {
+        for (body, expected) in [
+            ("{% for j in range(200) %}{% endfor %}", "template runs over 10000000 instructions"),
+            ("{{ ' ' * 200 }}", "template renders over 16777216 bytes"),
+        ] {
+            let source = format!("{{% for i in range(99999) %}}{body}{{% endfor %}}");
+            let result = BodyTemplate::compile_source(&source, &[EventType::OwnFloodStarted]);
+            assert_eq!(result.map(drop).unwrap_err().to_string(), expected);
+        }
+    }
+
+    #[test]
+    fn integer_of_over_64_bits_is_written_in_full() {
+        assert_eq!(render_events(r#""{{ 2 ** 64 }}""#, 1), Some(json!("18446744073709551616")));
     }
 
     #[test]

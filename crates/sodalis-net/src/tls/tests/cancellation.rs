@@ -86,3 +86,18 @@ async fn control_call_is_answered_while_the_bulk_thread_is_occupied() {
         .0
         .unwrap();
 }
+
+#[tokio::test]
+async fn group_is_answered_while_a_member_occupies_the_thread_of_its_control_lane() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let call_as_group = async {
+        fixture.arrivals.acquire().await.unwrap().forget();
+        let group = Client::new(fixture.create_transport(&FORWARDER));
+        fixture.call_echo(&group, 0).await.unwrap();
+        fixture.releases.add_permits(1);
+    };
+    let member = fixture.create_client(0);
+    let call_as_member = member.call_rpc(&fixture.peer, &OccupyControlThread, TIMEOUT);
+
+    tokio::join!(call_as_member, call_as_group).0.unwrap();
+}

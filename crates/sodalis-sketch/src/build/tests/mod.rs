@@ -8,6 +8,7 @@ mod capacities;
 mod counts;
 mod documented_limits;
 mod instruction_sets;
+mod large_layout;
 mod long_runs;
 mod member;
 mod table_seeds;

@@ -218,15 +218,10 @@ impl Deployment {
         deployment.agree_on_first_version();
         for operator in operators {
             (1..=3).for_each(|number| deployment.start_node(operator, number));
+            // The group has no leader yet.
+            deployment.run_as_operator(operator, ("Set up a node", 1), &[]);
         }
         members.into_iter().for_each(|member| deployment.start_gateway(member));
-        for operator in operators {
-            let node = format!("{}1", operator.group);
-            wait_until("the group is initialized", || {
-                let block = ("Set up a node", 1);
-                deployment.guide.try_block(operator.directory, block, &[("NODE", &node)]).ok()
-            });
-        }
         deployment
     }
 
@@ -256,14 +251,23 @@ impl Deployment {
         );
     }
 
-    fn replace_node(&mut self) {
+    /// Replaces the voter `a1`. Unless it `is_lost`, it runs until the voters have changed.
+    fn replace_node(&mut self, is_lost: bool) {
         let operator = self.operators[0];
         self.wait_for_output(operator, ("Restart one node", 0));
-        self.guide.stop_service("first/a1", Signal::SIGKILL);
-        self.wait_for_output(operator, ("Find the node", 0));
+        if is_lost {
+            self.guide.stop_service("first/a1", Signal::SIGKILL);
+            self.wait_for_output(operator, ("Find the node", 0));
+        } else {
+            let output = self.run_as_operator(operator, ("Find the node", 0), &[]);
+            assert_eq!(output.matches(" live").count(), 3, "{output}");
+        }
         self.start_node(operator, 4);
         self.guide.wait_for_text((operator.machine_base + 4, 7401), "/healthz", None);
         self.run_as_operator(operator, (REPLACE_NODE, 0), &[]);
+        if !is_lost {
+            self.guide.stop_service("first/a1", Signal::SIGTERM);
+        }
         let output = self.run_as_operator(operator, (REPLACE_NODE, 1), &[]);
         assert_output(&output, self.guide.get_expected_output((REPLACE_NODE, 1)));
     }
@@ -370,7 +374,7 @@ fn follow_guide(waits_for_versions: bool) {
     let first_version = deployment.read_consortium();
     deployment.add_member();
     deployment.back_up_with_outdated_history(&first_version);
-    deployment.replace_node();
+    deployment.replace_node(!waits_for_versions);
     deployment.change_setting();
     deployment.rotate_keys();
     if waits_for_versions {

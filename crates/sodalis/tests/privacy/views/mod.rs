@@ -3,6 +3,7 @@
 //! The statistical tests together raise a false alarm with a probability below 2e-10; see [`statistics`].
 
 mod leaks;
+mod own_floods;
 mod recording;
 mod statistics;
 

@@ -1,0 +1,115 @@
+//! How the certificates that are still arriving extend a group's wait for submissions.
+
+use sodalis_protocol::epoch::{ArrivalsByEpoch, Planner, Record, Resource};
+use sodalis_protocol::testing::{TestConsortium, create_roster};
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
+
+use crate::group::{FIRST, Group, ID, SECOND};
+
+const MEMBER_COUNT: usize = 120;
+/// A seal may leave out this many members.
+const TOLERATED_COUNT: usize = MEMBER_COUNT / 10;
+const BULK_COUNT: usize = MEMBER_COUNT - TOLERATED_COUNT;
+
+#[derive(Clone, Copy)]
+enum Event {
+    Certificate(Epoch, usize),
+    Acceptance(usize),
+    Demotion,
+    Election,
+}
+
+/// Returns `count` certificates of `FIRST` from `first_index` on, `interval_ms` apart from `start_ms` on.
+fn list_certificates(
+    first_index: usize,
+    count: usize,
+    start_ms: u64,
+    interval_ms: u64,
+) -> Vec<(u64, Event)> {
+    let create_event = |index: usize| {
+        (start_ms + index as u64 * interval_ms, Event::Certificate(FIRST, first_index + index))
+    };
+    (0..count).map(create_event).collect()
+}
+
+/// Returns the offset of the seal of `FIRST` from its close, and the number of members in it.
+fn run_until_seal(groups: GroupSet, events: &[(u64, Event)]) -> (u64, usize) {
+    let keys = TestConsortium::with_groups(groups, MEMBER_COUNT, |_| {});
+    let mut group = Group::with_consortium(GroupId::A, keys.consortium);
+    for member in (0..MEMBER_COUNT).map(TestConsortium::get_member_name) {
+        group.state.apply_record(Record::Announce { epoch: FIRST, member });
+    }
+    let mut arrivals = ArrivalsByEpoch::new();
+    for offset_ms in (0..=10_000).step_by(10) {
+        for &(_, event) in events.iter().filter(|(millis, _)| *millis == offset_ms) {
+            match event {
+                Event::Certificate(epoch, index) => group.certify_members(epoch, index..index + 1),
+                Event::Acceptance(index) => group.state.apply_record(Record::Accept {
+                    epoch: FIRST,
+                    member: TestConsortium::get_member_name(index),
+                    submission_id: ID,
+                }),
+                Event::Demotion => {
+                    let mut roster = create_roster(3, &[]);
+                    roster.nodes[0].slow_resource = Some(Resource::Cpu);
+                    group.state.apply_record(Record::SetRoster { group: group.id, roster });
+                }
+                Event::Election => arrivals.clear(),
+            }
+        }
+        let unix_millis = group.consortium.get_close_millis(FIRST) + offset_ms;
+        let planner = group.create_planner(unix_millis, group.leadership_millis);
+        let plan = Planner { arrivals: &arrivals, ..planner }.create_plan();
+        if plan.records.iter().any(|it| matches!(it, Record::Seal(seal) if seal.epoch == FIRST)) {
+            return (offset_ms, group.state.get_open_epochs()[&FIRST].certificates.len());
+        }
+        arrivals = plan.arrivals;
+    }
+    panic!("expected a seal by max_seal_deadline_ms");
+}
+
+#[test]
+fn members_that_deliver_one_after_the_other_hold_a_seal_at_most_twice_as_long_as_the_backlog() {
+    for (backlog_ms, expected_ms) in [(500, 3_000), (1_500, 3_000), (2_500, 5_000)] {
+        let bulk = list_certificates(0, BULK_COUNT, backlog_ms, 0);
+        let colluders = list_certificates(BULK_COUNT, TOLERATED_COUNT, 2_900, 700);
+        let (offset_ms, _) = run_until_seal(GroupSet::THREE, &[bulk, colluders].concat());
+        assert_eq!(offset_ms, expected_ms, "backlog_ms={backlog_ms}");
+    }
+}
+
+#[test]
+fn last_members_of_an_overloaded_epoch_are_awaited_even_by_a_new_leader() {
+    let bulk = list_certificates(0, BULK_COUNT, 800, 30);
+    let tail = list_certificates(BULK_COUNT, TOLERATED_COUNT, 4_300, 300);
+    let mut events = [bulk, tail].concat();
+    assert_eq!(run_until_seal(GroupSet::THREE, &events), (7_600, MEMBER_COUNT));
+    events.push((4_000, Event::Election));
+    assert_eq!(run_until_seal(GroupSet::THREE, &events), (7_600, MEMBER_COUNT));
+}
+
+#[test]
+fn certificates_of_another_epoch_do_not_extend_the_wait() {
+    let mut events = list_certificates(0, MEMBER_COUNT - 1, 2_500, 0);
+    events
+        .extend((0..20).map(|index| (3_000 + 100 * index, Event::Certificate(SECOND, index as _))));
+    assert_eq!(run_until_seal(GroupSet::THREE, &events), (3_250, MEMBER_COUNT - 1));
+}
+
+#[test]
+fn uploads_that_a_demotion_redirects_are_awaited() {
+    let bulk = list_certificates(0, MEMBER_COUNT - 2, 500, 0);
+    let redirected = list_certificates(MEMBER_COUNT - 2, 2, 3_100, 500);
+    let events = [bulk, vec![(2_400, Event::Demotion)], redirected].concat();
+    assert_eq!(run_until_seal(GroupSet::THREE, &events), (3_600, MEMBER_COUNT));
+}
+
+/// A primary fails near the end of a long backlog, so the last member must upload to the spare.
+#[test]
+fn upload_to_the_spare_is_awaited_after_a_backlog_that_outlasts_the_deadline() {
+    let mut events = list_certificates(0, MEMBER_COUNT - 1, 4_500, 0);
+    events.push((4_500, Event::Acceptance(MEMBER_COUNT - 1)));
+    assert_eq!(run_until_seal(GroupSet::FOUR, &events), (6_500, MEMBER_COUNT - 1));
+    events.push((6_200, Event::Certificate(FIRST, MEMBER_COUNT - 1)));
+    assert_eq!(run_until_seal(GroupSet::FOUR, &events), (6_200, MEMBER_COUNT));
+}
