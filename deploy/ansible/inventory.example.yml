@@ -2,7 +2,7 @@
 # Paths are on the administration machine.
 all:
   vars:
-    sodalis_package: /home/operator/sodalis_0.4.0-1_amd64.deb
+    sodalis_package: /home/operator/sodalis_0.4.1-1_amd64.deb
 sodalis_aggregators:
   hosts:
     a1.example.net:

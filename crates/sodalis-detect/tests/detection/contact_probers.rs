@@ -1,5 +1,5 @@
 //! Probers that forge the NTP answers of a named host within a flood, and see whether it is spared.
-//! `docs/known-issues.md` lists both leaks.
+//! The README's known issues list both leaks.
 
 use std::net::IpAddr;
 

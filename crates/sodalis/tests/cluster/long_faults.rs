@@ -171,7 +171,7 @@ fn spawn_duplicate(cluster: &TestCluster, name: &str, has_data: bool) -> Child {
     command.stderr(File::create(directory.join("log")).unwrap()).spawn().unwrap()
 }
 
-/// Each original is restarted after its duplicate has ended, as `docs/known-issues.md` advises.
+/// Each original is restarted after its duplicate has ended, as the README's known issues advise.
 #[test]
 #[ignore = "extended: runs six duplicates for 14 s each"]
 fn duplicate_of_a_running_node_changes_no_result_and_fails_no_epoch() {
