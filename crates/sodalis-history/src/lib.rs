@@ -7,6 +7,7 @@
 mod addresses;
 mod bans;
 mod database;
+mod encodings;
 mod events;
 mod migration;
 mod misp_feed;

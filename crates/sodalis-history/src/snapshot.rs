@@ -1,7 +1,7 @@
 //! Copies the database of a running gateway into a backup.
 //!
-//! The stream is the format version, the rows, and [`END_MARKER`]. A row is its table's index, its
-//! length, and its key and value in postcard. The other numbers are little-endian `u32`s.
+//! The stream is the format version, the rows, and [`END_MARKER`]. A row is its table's index, and
+//! then its key and its value, each after its length. Every number is a little-endian `u32`.
 
 use std::io::{self, Read, Write};
 
@@ -27,8 +27,10 @@ pub(crate) fn write_snapshot(
         for (table, index) in ALL_TABLES.into_iter().zip(0_u32..) {
             table.visit_rows(snapshot, &mut |row| {
                 output.write_all(&index.to_le_bytes())?;
-                output.write_all(&u32::try_from(row.len())?.to_le_bytes())?;
-                Ok(output.write_all(row)?)
+                row.into_iter().try_for_each(|bytes| {
+                    output.write_all(&u32::try_from(bytes.len())?.to_le_bytes())?;
+                    Ok(output.write_all(bytes)?)
+                })
             })?;
         }
         output.write_all(&END_MARKER.to_le_bytes())?;
@@ -67,8 +69,10 @@ fn fill_temporary_file(mut input: impl Read, disk: &dyn Disk) -> Result<()> {
         && index != END_MARKER
     {
         let table = *ALL_TABLES.get(index as usize).context("the snapshot has an unknown table")?;
-        let row = read_row(&mut input)?;
-        table.insert_row(&transaction, &row).context("cannot store a row of the snapshot")?;
+        let (key, value) = (read_field(&mut input)?, read_field(&mut input)?);
+        table
+            .insert_row(&transaction, [&key, &value])
+            .context("cannot store a row of the snapshot")?;
     }
     // The gateway continues after the snapshot, so a restored one has lost events.
     write_metadata(&transaction, CREATION_TIME_KEY, &Timestamp::MIN)?;
@@ -81,10 +85,10 @@ fn read_number(input: &mut impl Read) -> Result<u32> {
     Ok(u32::from_le_bytes(bytes))
 }
 
-/// Allocates only what arrives, whatever length the row declares.
-fn read_row(input: &mut impl Read) -> Result<Vec<u8>> {
+/// Allocates only what arrives, whatever length the field declares.
+fn read_field(input: &mut impl Read) -> Result<Vec<u8>> {
     let (length, mut bytes) = (read_number(input)?, Vec::new());
     input.take(length.into()).read_to_end(&mut bytes).context("the snapshot ends early")?;
-    ensure!(bytes.len() == length as usize, "the snapshot ends within a row of {length} bytes");
+    ensure!(bytes.len() == length as usize, "the snapshot ends within a field of {length} bytes");
     Ok(bytes)
 }

@@ -1,12 +1,13 @@
 //! The tables of the database. A table in [`ALL_TABLES`] is created at the start, and is part of
 //! every snapshot.
 
-use anyhow::Result;
-use redb::{Key, ReadTransaction, ReadableTable, TableDefinition, Value, WriteTransaction};
+use anyhow::{Result, ensure};
+use redb::{Key, ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::EventId;
+use crate::encodings::CheckedEncoding;
 
 pub(crate) const CACHE_BYTES: usize = 16 << 20;
 
@@ -64,21 +65,20 @@ pub const ALL_TABLES: [&dyn UntypedTable; 8] = [
     &AS_NAMES,
 ];
 
-type RowVisitor<'a> = dyn FnMut(&[u8]) -> Result<()> + 'a;
+type RowVisitor<'a> = dyn FnMut([&[u8]; 2]) -> Result<()> + 'a;
 
-/// A table whose rows are handled as bytes: the key and the value in postcard. redb's own decoders
-/// panic on malformed bytes.
+/// A table whose keys and values are handled as bytes.
 pub trait UntypedTable {
     fn exists_in(&self, snapshot: &ReadTransaction) -> bool;
     fn create_table(&self, transaction: &WriteTransaction) -> Result<()>;
     fn visit_rows(&self, snapshot: &ReadTransaction, visit: &mut RowVisitor) -> Result<()>;
-    fn insert_row(&self, transaction: &WriteTransaction, row: &[u8]) -> Result<()>;
+    fn insert_row(&self, transaction: &WriteTransaction, row: [&[u8]; 2]) -> Result<()>;
 }
 
-impl<K: Key + 'static, V: Value + 'static> UntypedTable for TableDefinition<'_, K, V>
+impl<K, V> UntypedTable for TableDefinition<'_, K, V>
 where
-    for<'a> K::SelfType<'a>: Serialize + Deserialize<'a>,
-    for<'a> V::SelfType<'a>: Serialize + Deserialize<'a>,
+    K: Key + CheckedEncoding + 'static,
+    V: CheckedEncoding + 'static,
 {
     fn exists_in(&self, snapshot: &ReadTransaction) -> bool {
         snapshot.open_table(*self).is_ok()
@@ -91,13 +91,13 @@ where
     fn visit_rows(&self, snapshot: &ReadTransaction, visit: &mut RowVisitor) -> Result<()> {
         snapshot.open_table(*self)?.iter()?.try_for_each(|row| {
             let (key, value) = row?;
-            visit(&postcard::to_stdvec(&(key.value(), value.value()))?)
+            visit([K::as_bytes(&key.value()).as_ref(), V::as_bytes(&value.value()).as_ref()])
         })
     }
 
-    fn insert_row(&self, transaction: &WriteTransaction, row: &[u8]) -> Result<()> {
-        let (key, value): (K::SelfType<'_>, V::SelfType<'_>) = postcard::from_bytes(row)?;
-        transaction.open_table(*self)?.insert(key, value)?;
+    fn insert_row(&self, transaction: &WriteTransaction, [key, value]: [&[u8]; 2]) -> Result<()> {
+        ensure!(K::is_valid(key) && V::is_valid(value), "its key or value is malformed");
+        transaction.open_table(*self)?.insert(K::from_bytes(key), V::from_bytes(value))?;
         Ok(())
     }
 }

@@ -12,7 +12,6 @@ use sodalis_host::Disk;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::ledger::EpochResult;
-use sodalis_protocol::rpc::encode_value;
 use sodalis_simulation::world::SimulatedDisk;
 
 use crate::fixtures::{list_archived_files, read_latest, read_latest_text};
@@ -91,44 +90,38 @@ pub fn read_snapshot(input: &[u8]) {
     _ = add_epoch(&store, LAST_EPOCH);
 }
 
-/// Splits [`SNAPSHOT`] around each row: what precedes its length, the row, and the rest.
-fn list_rows() -> Vec<[&'static [u8]; 3]> {
+/// Splits [`SNAPSHOT`] around each value: what precedes its length, the value, and the rest.
+fn list_values() -> Vec<[&'static [u8]; 3]> {
     let read_number = |offset| u32::from_le_bytes(*SNAPSHOT[offset..].first_chunk().unwrap());
-    let (mut rows, mut offset) = (Vec::new(), 4);
+    let (mut values, mut offset) = (Vec::new(), 4);
     while read_number(offset) != u32::MAX {
-        let start = offset + 8;
+        let start = offset + 12 + read_number(offset + 4) as usize;
         offset = start + read_number(start - 4) as usize;
-        rows.push([&SNAPSHOT[..start - 4], &SNAPSHOT[start..offset], &SNAPSHOT[offset..]]);
+        values.push([&SNAPSHOT[..start - 4], &SNAPSHOT[start..offset], &SNAPSHOT[offset..]]);
     }
-    rows
+    values
 }
 
-/// Returns what precedes the last byte string of `row`, and that string.
-fn split_last_field(row: &[u8]) -> Option<(&[u8], &[u8])> {
-    (0..row.len()).find_map(|index| Some((&row[..index], decode_whole_field(&row[index..])?)))
-}
-
-fn decode_whole_field(bytes: &[u8]) -> Option<&[u8]> {
-    postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|it| it.0)
+/// Returns what precedes the last Zstandard frame of `value`, and that frame.
+fn split_last_frame(value: &[u8]) -> Option<(&[u8], &[u8])> {
+    Some(value.split_at(value.windows(ZSTD_MAGIC.len()).rposition(|bytes| bytes == ZSTD_MAGIC)?))
 }
 
 pub fn list_value_seeds() -> Vec<Vec<u8>> {
-    let create_seed = |([_, row, _], index): ([&[u8]; 3], u8)| {
-        let (_, field) = split_last_field(row)?;
-        Some([vec![index], zstd::decode_all(field).unwrap_or(field.to_vec())].concat())
+    let create_seed = |([_, value, _], index): ([&[u8]; 3], u8)| {
+        let content = split_last_frame(value).and_then(|(_, frame)| zstd::decode_all(frame).ok());
+        [vec![index], content.unwrap_or(value.to_vec())].concat()
     };
-    list_rows().into_iter().zip(0..=u8::MAX).filter_map(create_seed).collect()
+    list_values().into_iter().zip(0..=u8::MAX).map(create_seed).collect()
 }
 
 /// The input is the index of a row, and the last field of its value before the compression.
 pub fn read_with_value(input: &[u8]) {
     let Some((&index, content)) = input.split_first() else { return };
-    let Some(&[before, row, after]) = list_rows().get(usize::from(index)) else { return };
-    let Some((head, field)) = split_last_field(row) else { return };
-    let field = match field.starts_with(&ZSTD_MAGIC) {
-        true => zstd::bulk::compress(content, 1).unwrap(),
-        false => content.to_vec(),
+    let Some(&[before, value, after]) = list_values().get(usize::from(index)) else { return };
+    let value = match split_last_frame(value) {
+        Some((head, _)) => [head, &zstd::bulk::compress(content, 1).unwrap()].concat(),
+        None => content.to_vec(),
     };
-    let row = [head, &encode_value(&field)].concat();
-    read_snapshot(&[before, &(row.len() as u32).to_le_bytes(), &row, after].concat());
+    read_snapshot(&[before, &(value.len() as u32).to_le_bytes(), &value, after].concat());
 }

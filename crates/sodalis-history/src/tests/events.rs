@@ -355,13 +355,27 @@ fn snapshot_restores_the_events_and_losses_and_only_a_complete_one_replaces_it()
     assert_eq!([15, 21, 35].map(|seconds| can_resume_at(&store, seconds)), [false, true, false]);
 }
 
+/// `sodalis backup` and the gateway may be of different releases.
+#[test]
+fn snapshot_stream_has_the_encoding_of_release_0_4_0() {
+    let directory = TempDir::new().unwrap();
+    let disk = SystemDisk::open_directory(directory.path()).unwrap();
+    // Table 7, which has the names of the ASes: 64,500 is "name".
+    let row =
+        [7, 4, 64_500, 4, u32::from_le_bytes(*b"name"), u32::MAX].map(u32::to_le_bytes).concat();
+    save_snapshot(&[&3_u32.to_le_bytes()[..], &row].concat()[..], &disk).unwrap();
+    let mut stream = Vec::new();
+    open_store(&directory).write_snapshot(&mut stream).unwrap();
+    assert!(stream.ends_with(&row), "stream={stream:?}");
+}
+
 #[test]
 fn snapshot_with_a_malformed_or_oversized_row_is_refused() {
     let directory = TempDir::new().unwrap();
     let disk = SystemDisk::open_directory(directory.path()).unwrap();
     for index in 0..tables::ALL_TABLES.len() as u32 {
         for (length, expected) in [(4, "cannot store a row"), (u32::MAX, "of 4294967295 bytes")] {
-            let numbers = [tables::FORMAT_VERSION, index, length, u32::MAX, 0, u32::MAX];
+            let numbers = [tables::FORMAT_VERSION, index, length, u32::MAX, 4, u32::MAX, u32::MAX];
             let stream = numbers.map(u32::to_le_bytes).concat();
             let error = save_snapshot(&stream[..], &disk).unwrap_err().to_string();
             assert!(error.contains(expected), "index={index}: {error}");
