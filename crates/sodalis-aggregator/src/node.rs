@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::context::NodeContext;
 use crate::control::{create_confirmed_clock, found_when_available, start_control_plane};
-use crate::evaluation::start_evaluation;
+use crate::evaluation::{Evaluation, SessionId, start_evaluation};
 use crate::ingest::start_ingest;
 use crate::observations::Liveness;
 use crate::replicated_state::ReplicatedState;
@@ -40,6 +40,7 @@ pub struct NodeParameters {
 /// A running node. Dropping it stops its tasks.
 pub struct Node {
     context: Arc<NodeContext>,
+    evaluation: Arc<Evaluation>,
     _tasks: JoinSet<()>,
 }
 
@@ -100,8 +101,8 @@ impl Node {
         let stages = StageMetrics::register_metrics(registry);
         let store = start_store(&context, router, registry, &mut tasks).await?;
         start_ingest(&context, &store, &stages, router, &mut tasks);
-        start_evaluation(&context, store, stages, router, registry, &mut tasks);
-        Ok(Self { context, _tasks: tasks })
+        let evaluation = start_evaluation(&context, store, stages, router, registry, &mut tasks);
+        Ok(Self { context, evaluation, _tasks: tasks })
     }
 
     /// Declares the consortium new, as [`FoundGroup`](crate::FoundGroup) does, once the group has a leader.
@@ -120,6 +121,11 @@ impl Node {
 
     pub fn get_liveness(&self) -> Arc<LivenessView> {
         self.context.liveness.get_view()
+    }
+
+    /// Returns whether this node runs `session_id`, and has loaded the shares of its manifest.
+    pub fn has_inputs(&self, session_id: SessionId) -> bool {
+        self.evaluation.has_inputs(session_id)
     }
 
     pub fn is_leader(&self) -> bool {

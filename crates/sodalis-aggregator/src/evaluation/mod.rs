@@ -33,7 +33,7 @@ use crate::result::ResultCollector;
 use crate::stages::StageMetrics;
 use crate::store::ShareStore;
 
-struct Evaluation {
+pub struct Evaluation {
     context: Arc<NodeContext>,
     store: Arc<ShareStore>,
     results: Arc<ResultCollector>,
@@ -51,7 +51,7 @@ pub fn start_evaluation(
     router: &mut Router,
     registry: &mut Registry,
     tasks: &mut JoinSet<()>,
-) {
+) -> Arc<Evaluation> {
     let evaluation = Arc::new(Evaluation {
         context: context.clone(),
         store,
@@ -69,10 +69,15 @@ pub fn start_evaluation(
     registry.register("evaluation_attempts", help, evaluation.attempts.clone());
     let help = "Shards whose evaluation by a triple ended with a failed check or too many attempts";
     registry.register("evaluation_failures", help, evaluation.failures.clone());
-    tasks.spawn(evaluation.supervise_sessions());
+    tasks.spawn(evaluation.clone().supervise_sessions());
+    evaluation
 }
 
 impl Evaluation {
+    pub fn has_inputs(&self, session_id: SessionId) -> bool {
+        self.sessions.borrow().get(&session_id).is_some_and(|it| it.evaluator.has_inputs())
+    }
+
     fn get_failure_counter(&self, triple: Triple) -> Counter {
         self.failures.get_or_create(&[("triple", triple.to_string())]).clone()
     }

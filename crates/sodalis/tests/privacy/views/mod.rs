@@ -10,7 +10,6 @@ mod statistics;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::SliceRandom;
-use sodalis_mpc::MessageKind;
 use sodalis_protocol::ledger::EpochResult;
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
@@ -21,9 +20,7 @@ use self::recording::{
     ReceivedView, UploadBaseline, add_changes, measure_disks, measure_monitoring,
 };
 use self::statistics::{EPOCHS_PER_INPUT, find_separating_features};
-use crate::fixtures::{
-    ProxiedGroup, RELEASED_HOSTS, ReceivedMessage, SteppedCluster, assert_published,
-};
+use crate::fixtures::{ProxiedGroup, RELEASED_HOSTS, SteppedCluster, assert_published};
 use crate::support::{TIMEOUT, TestCluster, TestMember, create_probes, format_all, wait_until};
 
 const PADDING_BYTES_PER_HOST: usize = 64 << 10;
@@ -106,35 +103,20 @@ fn run_all_triples(stepped: &SteppedCluster, groups: &[ProxiedGroup]) {
     groups.iter().for_each(ProxiedGroup::remove_faults);
 }
 
-/// Returns whether the sender announces that it lacks the manifest's inputs, as it does if loading them
-/// takes long. The evaluation then has more steps, so its messages cannot be compared by position.
-fn has_early_step(message: &ReceivedMessage, epoch: Epoch) -> bool {
-    const NO_MANIFEST_DIGEST: [u8; 32] = [0; 32];
-    message.list_deliveries().iter().any(|(delivery, payload)| {
-        delivery.session_id.shard_id.epoch == epoch
-            && MessageKind::parse_header(payload) == Some(MessageKind::Announcement)
-            && payload.windows(32).any(|bytes| bytes == NO_MANIFEST_DIGEST)
-    })
-}
-
 fn check_received_bytes(group_ids: GroupSet, epochs_per_input: usize) {
     let mut stepped = SteppedCluster::start_with_groups(group_ids);
     let start_proxy = |group| ProxiedGroup::replace_processes(&mut stepped.cluster, group);
     let groups = Vec::from_iter(group_ids.into_iter().map(start_proxy));
+    ProxiedGroup::delay_engines_until_inputs_are_loaded(&groups);
     let mut views = Vec::from_iter(groups.iter().map(|_| ReceivedView::default()));
     let mut results = BTreeSet::new();
     for is_busy in [false, true].repeat(epochs_per_input) {
-        let (epoch, messages) = wait_until("an evaluation has no step before the manifest", || {
-            let (epoch, submissions) = (stepped.epoch, submit_input(&stepped, is_busy));
-            run_all_triples(&stepped, &groups);
-            results.insert(publish_input(&mut stepped, &submissions));
-            let messages = Vec::from_iter(groups.iter().map(ProxiedGroup::take_received_messages));
-            (!messages.iter().flatten().any(|it| has_early_step(it, epoch)))
-                .then_some((epoch, messages))
-        });
+        let (epoch, submissions) = (stepped.epoch, submit_input(&stepped, is_busy));
+        run_all_triples(&stepped, &groups);
+        results.insert(publish_input(&mut stepped, &submissions));
         let layout = stepped.cluster.consortium.get_configuration(epoch).create_layout(epoch);
-        for (messages, view) in messages.iter().zip(&mut views) {
-            view.add_epoch(epoch, &layout, messages);
+        for (group, view) in groups.iter().zip(&mut views) {
+            view.add_epoch(epoch, &layout, &group.take_received_messages());
         }
     }
 
