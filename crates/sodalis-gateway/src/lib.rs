@@ -42,7 +42,7 @@ use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Epoch, GroupSet, Keyring, Name, PerGroup};
-use sodalis_sketch::CountBaselines;
+use sodalis_sketch::{CountBaselines, RecentReleases};
 use sodalis_submitter::{SubmissionRecord, Uploader, list_current_peers};
 use tokio::sync::watch;
 
@@ -105,6 +105,7 @@ pub struct Gateway {
     /// Since the last timely upload, or the last result that was published without this member.
     missed_late_slot_count: Mutex<u8>,
     count_baselines: Mutex<Arc<CountBaselines>>,
+    recent_releases: Arc<Mutex<Arc<RecentReleases>>>,
     /// Of the last submission.
     has_out_of_scope_sources: Mutex<bool>,
     result_health: Mutex<ResultHealth>,
@@ -154,6 +155,7 @@ impl Gateway {
             abstentions: Mutex::default(),
             missed_late_slot_count: Mutex::default(),
             count_baselines: Mutex::default(),
+            recent_releases: Arc::default(),
             has_out_of_scope_sources: Mutex::default(),
             result_health: Mutex::default(),
             outbox_error: Mutex::default(),

@@ -25,7 +25,7 @@ use super::Gateway;
 use super::abstention::AbstentionCause;
 use super::delivery::{ReceiptStream, RunningUpload};
 use super::groups::STATUS_TIMEOUT;
-use super::priority_sources::prioritize_new_sources;
+use super::priority_sources::prioritize_sources;
 
 /// The poll at a close can precede it by this much, if the estimate of the time changes in between.
 const CLOSE_POLL_TOLERANCE: Duration = Duration::from_millis(10);
@@ -86,7 +86,10 @@ impl Gateway {
                 .defer_late_slot(*self.missed_late_slot_count.lock(), &configuration.timing);
         let upload = ScheduledUpload::new(schedule, builder.create_filler());
         let builder = Arc::new(builder);
-        let task = prioritize_new_sources(self.host.clone(), self.ledger.clone(), builder.clone());
+        builder.set_recent_releases(self.recent_releases.lock().clone());
+        let (host, ledger, releases) =
+            (self.host.clone(), self.ledger.clone(), self.recent_releases.clone());
+        let task = prioritize_sources(host, ledger, releases, builder.clone());
         PreparedUpload {
             builder,
             upload,
@@ -276,7 +279,14 @@ impl Gateway {
             let epoch = builder.epoch.0;
             let build = move || {
                 let baselines = &sink.gateway.count_baselines;
-                builder.build_parts(&report, losses, &keyring, baselines, parallelism, &sink)
+                builder.build_parts(
+                    Arc::unwrap_or_clone(report),
+                    losses,
+                    &keyring,
+                    baselines,
+                    parallelism,
+                    &sink,
+                )
             };
             if let Err(error) = host.run_compute(build).await {
                 tracing::error!(epoch, %error, "cannot sign the submission");

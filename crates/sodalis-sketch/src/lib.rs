@@ -30,7 +30,8 @@ mod vectorized;
 pub use activity::{Activity, ActivityVotes, Flood, Port, Protocol, SummaryWords};
 pub use attributes::{Attributes, Kind, Measure, Role, Service, Vector};
 pub use build::{
-    CountBaselines, Overflow, SecretLimits, SketchBuilder, build_sketch, build_sketch_in_parallel,
+    CountBaselines, Overflow, RecentReleases, SecretLimits, SketchBuilder, build_sketch,
+    build_sketch_in_parallel,
 };
 pub use density::DensityCheck;
 pub use descriptor::{Commitment, ShardDescriptor, ShardPosition};

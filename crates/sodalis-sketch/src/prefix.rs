@@ -51,7 +51,7 @@ impl Level {
         Self::V6Slash64,
     ];
 
-    fn get_family(self) -> Family {
+    pub(crate) fn get_family(self) -> Family {
         if self < Self::V6Slash24 { Family::Ipv4 } else { Family::Ipv6 }
     }
 

@@ -49,11 +49,16 @@ impl Chunk {
     }
 
     #[inline(always)]
-    pub fn get_vote(&self, position: usize) -> Vote {
+    pub fn get_index(&self, position: usize) -> u64 {
         let low_word = self.low_words.get(position).copied().unwrap_or_default();
         let bits = u64::from(self.high_words[position]) << 32 | u64::from(low_word);
+        bits >> (64 - self.level.get_length())
+    }
+
+    #[inline(always)]
+    pub fn get_vote(&self, position: usize) -> Vote {
         Vote {
-            index: bits >> (64 - self.level.get_length()),
+            index: self.get_index(position),
             weight: self.weights[position],
             attributes: self.attributes.get(position).copied().unwrap_or_default(),
         }
@@ -116,6 +121,10 @@ impl Report {
     /// Returns the number of votes of `level`, repeated ones included.
     pub fn count_votes(&self, level: Level) -> usize {
         self.get_chunks(level).iter().map(|chunk| chunk.weights.len()).sum()
+    }
+
+    pub(crate) fn list_levels_mut(&mut self) -> impl Iterator<Item = (Level, &mut [Chunk])> {
+        Level::ALL.into_iter().zip(self.chunks.iter_mut().map(Vec::as_mut_slice))
     }
 
     pub(crate) fn get_chunks(&self, level: Level) -> &[Chunk] {

@@ -9,8 +9,8 @@ use sodalis_protocol::{
     Consortium, Epoch, Keyring, Loss, LossCause, Name, Party, SignatureError, SigningKey, Triple,
 };
 use sodalis_sketch::{
-    CountBaselines, Layout, Level, Overflow, Parallelism, Prefix, Report, SecretLimits, Sharing,
-    SketchBuilder, SplitShard, create_filler_shard, split_shard,
+    CountBaselines, Layout, Level, Overflow, Parallelism, Prefix, RecentReleases, Report,
+    SecretLimits, Sharing, SketchBuilder, SplitShard, create_filler_shard, split_shard,
 };
 
 use crate::{Submission, SubmissionRecord};
@@ -51,6 +51,8 @@ pub struct SubmissionBuilder {
     layout: Layout,
     /// The result of [`Self::set_priority_sources`].
     prioritized_layout: OnceLock<Layout>,
+    /// The argument of [`Self::set_recent_releases`].
+    releases: Mutex<Arc<RecentReleases>>,
     sharing: Sharing,
     context: [u8; 32],
 }
@@ -60,6 +62,7 @@ impl SubmissionBuilder {
         Self {
             layout: consortium.get_configuration(epoch).create_layout(epoch),
             prioritized_layout: OnceLock::new(),
+            releases: Mutex::default(),
             sharing: choose_sharing(consortium.get_configuration(epoch), &member, primaries),
             context: compute_share_context(&consortium, epoch, &member),
             consortium,
@@ -72,6 +75,11 @@ impl SubmissionBuilder {
     /// Makes later builds prefer the rows of `sources`; see [`Layout::with_priority_sources`].
     pub fn set_priority_sources(&self, sources: &[Prefix]) {
         self.prioritized_layout.get_or_init(|| self.layout.clone().with_priority_sources(sources));
+    }
+
+    /// Makes later builds prefer the votes for `releases`; see [`Report::adjust_weights`].
+    pub fn set_recent_releases(&self, releases: Arc<RecentReleases>) {
+        *self.releases.lock() = releases;
     }
 
     /// Returns a part without votes for each slot. No group can tell it from a real one.
@@ -112,7 +120,7 @@ impl SubmissionBuilder {
     /// updates `baselines`.
     pub fn build_parts(
         &self,
-        report: &Report,
+        mut report: Report,
         mut losses: BTreeSet<Loss>,
         keyring: &Keyring,
         baselines: &Mutex<Arc<CountBaselines>>,
@@ -124,7 +132,9 @@ impl SubmissionBuilder {
         let limit_key = self.find_signing_key(keyring)?.derive_secret(LIMIT_KEY_CONTEXT);
         let secrets = SecretLimits::new(&self.layout, &limit_key, baselines.lock().clone());
         let layout = self.prioritized_layout.get().unwrap_or(&self.layout);
-        let sketch = SketchBuilder::new(layout, &[report], Some(secrets), parallelism);
+        let releases = self.releases.lock().clone();
+        report.adjust_weights(&releases, &secrets, parallelism);
+        let sketch = SketchBuilder::new(layout, &[&report], Some(secrets), parallelism);
         let build_shard =
             |index| split_shard(&sketch.build_shard(index), self.sharing, &self.context);
         let mut order = self.layout.list_upload_order();

@@ -7,6 +7,7 @@ mod faulty_members;
 mod methods;
 mod opened_values;
 mod oracle;
+mod overloaded_member;
 mod streaming;
 mod support;
 mod sweeps;

@@ -103,6 +103,12 @@ impl SecretLimits {
     pub(super) fn create_tie_hasher(&self) -> Hasher {
         Hasher::new(&self.member_key, self.epoch, "ties")
     }
+
+    /// Returns a hasher of networks that is the same in every epoch, and a fresh one.
+    pub(super) fn create_network_hashers(&self) -> [Hasher; 2] {
+        [(0, "constant network offset"), (self.epoch, "fresh network offset")]
+            .map(|(epoch, label)| Hasher::new(&self.member_key, epoch, label))
+    }
 }
 
 impl Limit<'_> {

@@ -11,6 +11,7 @@ mod solver;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod weights;
 
 use std::sync::OnceLock;
 
@@ -28,6 +29,7 @@ use limit::{Limit, Resource};
 use partition::{Partition, partition_family};
 use rank::{Histogram, Rank};
 use row_selection::SharedOrder;
+pub use weights::RecentReleases;
 
 /// One epoch counts towards a baseline as if it differed by at most this fraction of the spare capacity.
 const MAX_DEVIATION_DIVISOR: usize = 8;

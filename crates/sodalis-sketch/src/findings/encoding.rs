@@ -148,6 +148,14 @@ impl Findings {
         Ok(findings)
     }
 
+    /// Returns the prefixes of the sources and of the hosts in valid encoded findings.
+    pub fn list_sources_and_hosts(bytes: &[u8]) -> Result<Vec<Prefix>, FindingsError> {
+        let columns = Columns::decode_bytes(bytes)?;
+        let sources = columns.list_sources(|_, host_count| host_count > 0);
+        let hosts = sources.into_iter().flat_map(|it| it.hosts).filter_map(Prefix::from_network);
+        Ok(columns.list_source_bits().map(|(prefix, _)| prefix).chain(hosts).collect())
+    }
+
     /// Returns the sources that the valid encoded findings `latest` have, and `previous` lack, and for
     /// which too few members had a row.
     pub fn list_new_sources_without_rows(

@@ -1,0 +1,143 @@
+//! Adjusts a report's weights, so that a sender that overloads a member displaces mainly its own votes.
+//!
+//! A source with exactly `min_reporters` votes loses its hosts, or its release, if one of those members
+//! drops its row or vote. So whoever displaces that source at one member learns that the member reported it.
+
+use foldhash::{HashMap, HashSet};
+
+use super::SecretLimits;
+use crate::{Family, Level, Parallelism, Prefix, Report};
+
+/// A network may have this many votes at a level, including the secret offset, before their weights fall.
+const MAX_UNSCALED_COUNT: u32 = 64;
+/// The ranges of the two parts of that offset. It hides the member's own votes in the network from a
+/// prober that adds votes there, and finds the count at which their weights fall.
+const CONSTANT_OFFSET_RANGE: u64 = 32;
+const FRESH_OFFSET_RANGE: u64 = 16;
+
+/// Multiplies the weight of a released prefix. A light scanner then outweighs 20,000 records.
+const RELEASE_FACTOR: f32 = 4096.0;
+/// The epochs for which a release raises a weight.
+const RELEASE_EPOCH_COUNT: u64 = 60;
+/// About 21,000 IPv4 sources with one host each, which leaves room for new ones in the large layout.
+const MAX_RELEASED_PREFIX_COUNT: usize = 1 << 16;
+
+/// The prefixes that recent results have released, with the last epoch of each. They are public.
+#[derive(Clone, Default)]
+pub struct RecentReleases {
+    epochs: HashMap<Prefix, u64>,
+    last_epoch: Option<u64>,
+}
+
+impl RecentReleases {
+    pub fn has_epoch(&self, epoch: u64) -> bool {
+        self.last_epoch >= Some(epoch)
+    }
+
+    /// Adds the sources and hosts that the result of `epoch` has released. Its new prefixes are added only
+    /// if they all fit, so that a large botnet does not compete with the earlier releases.
+    pub fn add_result(&mut self, epoch: u64, prefixes: impl IntoIterator<Item = Prefix>) {
+        self.epochs.retain(|_, released| epoch.saturating_sub(*released) < RELEASE_EPOCH_COUNT);
+        let (mut new_prefixes, free_count) =
+            (HashSet::default(), MAX_RELEASED_PREFIX_COUNT - self.epochs.len());
+        for prefix in prefixes {
+            let levels = std::iter::successors(Some(prefix.level), |level| level.get_parent());
+            for ancestor in levels.map(|level| prefix.get_ancestor(level)) {
+                match self.epochs.get_mut(&ancestor) {
+                    Some(released) => *released = epoch,
+                    None if new_prefixes.len() <= free_count => _ = new_prefixes.insert(ancestor),
+                    None => {}
+                }
+            }
+        }
+        if new_prefixes.len() <= free_count {
+            self.epochs.extend(new_prefixes.into_iter().map(|prefix| (prefix, epoch)));
+        }
+        self.last_epoch = Some(epoch);
+    }
+}
+
+/// Returns the length of the networks whose votes are counted together. One holder rarely has more.
+fn get_network_length(family: Family) -> u8 {
+    match family {
+        Family::Ipv4 => 12,
+        Family::Ipv6 => 29,
+    }
+}
+
+impl Report {
+    /// Lowers the weights in networks with many votes, and raises those of `releases`. The weights only
+    /// decide what is dropped beyond a capacity.
+    pub fn adjust_weights(
+        &mut self,
+        releases: &RecentReleases,
+        secrets: &SecretLimits,
+        parallelism: Parallelism,
+    ) {
+        let levels = Vec::from_iter(self.list_levels_mut());
+        parallelism.map_tasks(levels.into_iter(), |(level, chunks)| {
+            let network_length = get_network_length(level.get_family());
+            let get_network = |high_word: &u32| high_word >> (32 - network_length);
+            // The votes of one network are mostly consecutive.
+            let is_same_network = |a: &u32, b: &u32| get_network(a) == get_network(b);
+            let mut counts = HashMap::<u32, u32>::default();
+            if level.get_length() > network_length {
+                for run in chunks.iter().flat_map(|it| it.high_words.chunk_by(is_same_network)) {
+                    *counts.entry(get_network(&run[0])).or_default() += run.len() as u32;
+                }
+            }
+            let factors = compute_factors(level, counts, secrets);
+            for chunk in chunks {
+                let mut end = 0;
+                for run in chunk.high_words.chunk_by(is_same_network) {
+                    let factor = factors.get(&get_network(&run[0])).copied().unwrap_or(1.0);
+                    for position in end..end + run.len() {
+                        let prefix = Prefix { level, index: chunk.get_index(position) };
+                        let is_released = releases.epochs.contains_key(&prefix);
+                        let factor = if is_released { factor * RELEASE_FACTOR } else { factor };
+                        let weight = &mut chunk.weights[position];
+                        *weight = (f64::from(*weight) * f64::from(factor)) as u32;
+                    }
+                    end += run.len();
+                }
+            }
+        });
+    }
+}
+
+/// Returns the factor of each network whose weights fall. It falls with the square of the network's
+/// count, so the traffic that displaces other networks' votes grows with the cube.
+fn compute_factors(
+    level: Level,
+    counts: HashMap<u32, u32>,
+    secrets: &SecretLimits,
+) -> HashMap<u32, f32> {
+    let [constant, fresh] = secrets.create_network_hashers();
+    let compute_factor = |(network, count): (u32, u32)| {
+        let key = (level as u64) << 32 | u64::from(network);
+        let offset = constant.hash_value(key) % CONSTANT_OFFSET_RANGE
+            + fresh.hash_value(key) % FRESH_OFFSET_RANGE;
+        let ratio = MAX_UNSCALED_COUNT as f32 / (count as f32 + offset as f32);
+        (ratio < 1.0).then_some((network, ratio * ratio))
+    };
+    counts.into_iter().filter_map(compute_factor).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_sources(indices: std::ops::Range<u64>) -> impl Iterator<Item = Prefix> {
+        indices.map(|index| Prefix { level: Level::V4Slash24, index })
+    }
+
+    #[test]
+    fn oversized_result_renews_the_earlier_releases_and_adds_none() {
+        let mut releases = RecentReleases::default();
+        releases.add_result(0, list_sources(0..20));
+        releases.add_result(RELEASE_EPOCH_COUNT - 1, list_sources(10..1_000_000));
+        assert_eq!(releases.epochs.len(), 20);
+        releases.add_result(RELEASE_EPOCH_COUNT, []);
+        assert_eq!(HashSet::from_iter(releases.epochs.into_keys()), list_sources(10..20).collect());
+    }
+}
