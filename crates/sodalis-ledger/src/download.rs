@@ -63,7 +63,8 @@ impl Ledger {
     ) -> Result<Omissions, DownloadError> {
         self.run_job(|storage| storage.bodies.verify_files()).await;
         let (_sender, peers) = watch::channel(peers);
-        let follower = Follower::new(self, None, client, peers);
+        let mut follower = Follower::new(self, None, client, peers);
+        follower.is_backup = true;
         let download = async {
             follower.backfill_entries().await?;
             self.wait_until_complete(end_epoch).await

@@ -31,6 +31,8 @@ pub(crate) struct Follower {
     pub peers: watch::Receiver<Vec<Peer>>,
     /// The member whose gateway this is.
     pub member: Option<Name>,
+    /// A backup's polls do not wait; see [`GetEntries::wait_millis`].
+    pub is_backup: bool,
     /// Determines this follower's order of the peers.
     ranking_seed: u64,
     pub claims: watch::Sender<PerGroup<GroupClaims>>,
@@ -113,6 +115,7 @@ impl Follower {
             client,
             peers,
             member,
+            is_backup: false,
             ranking_seed: ledger.host.generate_public_random(),
             claims: watch::Sender::default(),
             stalled_head: Mutex::default(),
@@ -168,7 +171,7 @@ impl Follower {
                     }
                     Ok(false) => {
                         empty_poll_count += 1;
-                        sleep(MIN_RETRY_DELAY).await;
+                        sleep(if self.is_backup { MAX_RETRY_DELAY } else { MIN_RETRY_DELAY }).await;
                     }
                     Err(PollError::Replaced) => {}
                     Err(error) => {
@@ -194,7 +197,8 @@ impl Follower {
     ) -> Result<bool, PollError> {
         let first_epoch = self.ledger.get_head().next_epoch;
         let duration = self.compute_poll_duration(first_epoch);
-        let request = GetEntries { first_epoch, wait_millis: duration.as_millis() as u64 };
+        let wait_millis = if self.is_backup { 0 } else { duration.as_millis() as u64 };
+        let request = GetEntries { first_epoch, wait_millis };
         let timeout = duration + ENTRY_RESPONSE_TIMEOUT;
         let mut peers = self.peers.clone();
         let is_replaced =

@@ -32,6 +32,8 @@ const GAP_UPLOAD_DELAY: Duration = Duration::from_millis(1500);
 /// How long a node waits for the next upload. It covers `SEARCH_INTERVAL`, a survey with a silent
 /// peer, `GAP_UPLOAD_DELAY`, and the transfer of `MAX_UPLOAD_BYTES`.
 const UPLOAD_WAIT_DURATION: Duration = Duration::from_secs(6);
+/// The time between two polls of one group by a running gateway. It covers a poll of a silent node.
+const MAX_POLL_GAP: Duration = Duration::from_secs(8);
 /// The size of the bodies at which an upload ends.
 const MAX_UPLOAD_BYTES: usize = 1 << 20;
 
@@ -80,9 +82,17 @@ impl Ledger {
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);
     }
 
-    /// Returns the end of each member's ledger, as its gateway's last poll of this node has claimed.
+    /// Returns the end of the ledger of each gateway that is polling this node. A gateway that has
+    /// stopped doing so is absent, because it may since have received results from other nodes.
     pub fn list_gateway_epochs(&self) -> BTreeMap<Name, Epoch> {
-        self.restore.gateway_epochs.lock().clone()
+        let mut epochs = self.restore.gateway_epochs.lock();
+        epochs.retain(|_, (_, expiry_time)| *expiry_time > Instant::now());
+        epochs.iter().map(|(member, (epoch, _))| (member.clone(), *epoch)).collect()
+    }
+
+    pub(crate) fn record_gateway_poll(&self, member: Name, epoch: Epoch, duration: Duration) {
+        let expiry_time = Instant::now() + duration + MAX_POLL_GAP;
+        self.restore.gateway_epochs.lock().insert(member, (epoch, expiry_time));
     }
 
     pub(crate) async fn receive_results(

@@ -29,6 +29,9 @@ pub struct GetEntries {
     pub first_epoch: Epoch,
     /// How long to wait for the first entry. A member that waits also gets small bodies: the
     /// attachments are those that the response marks [`BodyOffer::Attached`], in order.
+    ///
+    /// A member that waits thereby claims that its gateway's ledger ends before `first_epoch`, on
+    /// which a checkpoint relies. So the member's other processes must pass 0.
     pub wait_millis: u64,
 }
 
@@ -173,7 +176,7 @@ async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> R
     // A node normally has the body from its own group.
     let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();
     if let (Party::Member(member), true) = (caller.party, is_gateway_poll) {
-        ledger.restore.gateway_epochs.lock().insert(member, request.first_epoch);
+        ledger.record_gateway_poll(member, request.first_epoch, duration);
     }
     let mut remaining_bytes = if is_gateway_poll { compute_attachment_limit(&ledger) } else { 0 };
     let entries = match timeout(duration, ledger.wait_for_epoch(request.first_epoch)).await {

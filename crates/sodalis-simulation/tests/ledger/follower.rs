@@ -345,3 +345,29 @@ fn body_is_served_only_once_its_entry_is_valid() {
         assert!(matches!(download(failed_id).await, Err(CallError::Unavailable(_))));
     });
 }
+
+/// A checkpoint takes these epochs as evidence that a gateway has no newer result.
+#[test]
+fn node_lists_only_the_ledger_of_a_running_gateway() {
+    run_simulation(0, async |world| {
+        let (nodes, chain) = (start_nodes(&world).await, Chain::new(&[10; 3]));
+        publish_entries(&chain, &nodes, 3).await;
+        let list_epochs =
+            || Vec::from_iter(nodes.iter().flat_map(|it| it.ledger.list_gateway_epochs()));
+        let machine = add_member_machine(&world);
+        let (process, backup) = open_ledger(&machine).await;
+        let peers = nodes.iter().map(get_peer).collect();
+        backup.download_until(FIRST_EPOCH + 3, process.create_client(), peers).await.unwrap();
+        assert_eq!(list_epochs(), [], "a backup counts as the gateway");
+
+        machine.cut_power();
+        start_follower(&machine, &nodes).await;
+        for _ in 0..120 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert!(list_epochs().len() >= 3, "a group does not list the running gateway");
+        }
+        machine.cut_power();
+        tokio::time::sleep(Duration::from_secs(25)).await;
+        assert_eq!(list_epochs(), [], "a stopped gateway counts as connected");
+    });
+}
