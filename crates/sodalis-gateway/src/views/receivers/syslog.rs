@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr, TcpStream, ToSocketAddrs, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sodalis_history::EventType;
 
@@ -20,6 +20,7 @@ const INFORMATIONAL: u8 = 6;
 /// UDP has no flow control. A burst of this many messages fits a server's default socket buffer.
 const BURST_LENGTH: usize = 50;
 const BURST_INTERVAL: Duration = Duration::from_millis(10);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct SyslogServer {
     /// The host and the port.
@@ -81,7 +82,21 @@ fn send_stream(address: SocketAddr, lines: &[String]) -> io::Result<()> {
     stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     stream.write_all((lines.join("\n") + "\n").as_bytes())?;
     stream.shutdown(Shutdown::Write)?;
-    io::copy(&mut stream, &mut io::sink()).map(drop)
+    io::copy(&mut stream, &mut io::sink())?;
+    wait_for_acknowledgement(&stream)
+}
+
+/// A server that refuses the sender may close the connection before the data arrives. The socket
+/// keeps its peer until the server has either acknowledged all data or reset the connection.
+fn wait_for_acknowledgement(stream: &TcpStream) -> io::Result<()> {
+    let deadline = Instant::now() + REQUEST_TIMEOUT;
+    while stream.peer_addr().is_ok() {
+        if Instant::now() > deadline {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        std::thread::sleep(CLOSE_POLL_INTERVAL);
+    }
+    stream.take_error()?.map_or(Ok(()), Err)
 }
 
 fn send_datagrams(address: SocketAddr, lines: &[String]) -> io::Result<()> {
@@ -96,4 +111,32 @@ fn send_datagrams(address: SocketAddr, lines: &[String]) -> io::Result<()> {
     }
     // A nearby host whose server has stopped has answered with an ICMP error by now.
     socket.take_error()?.map_or(Ok(()), Err)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// The data exceeds the server's receive buffer, so it is in flight when the server closes.
+    #[test]
+    fn batch_is_delivered_only_if_the_server_has_read_it() {
+        for is_read in [true, false] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let (address, (sender, receiver)) = (listener.local_addr().unwrap(), mpsc::channel());
+            std::thread::spawn(move || sender.send(send_stream(address, &["a".repeat(400_000)])));
+            let mut stream = listener.accept().unwrap().0;
+            if is_read {
+                assert_eq!(io::copy(&mut stream, &mut io::sink()).unwrap(), 400_001);
+            } else {
+                stream.shutdown(Shutdown::Write).unwrap();
+                let outcome = receiver.recv_timeout(Duration::from_millis(500));
+                assert!(outcome.is_err(), "unacknowledged data has the outcome {outcome:?}");
+            }
+            drop(stream);
+            assert_eq!(receiver.recv().unwrap().is_ok(), is_read);
+        }
+    }
 }
