@@ -18,7 +18,7 @@ use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::differences::print_proposal;
 use crate::administration::keys::KeyDirectory;
 use crate::administration::signatures::SignatureFile as ProposalSignatureFile;
-use crate::backup::restore::restore_node;
+use crate::backup::restore::{export_backup, restore_node};
 
 const FILE_FORMAT: u32 = 1;
 /// A node verifies the entry of each epoch, and an old backup may lack millions.
@@ -36,9 +36,18 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Copy only the results and the configuration history of a backup, for another party
+    Export {
+        /// The output of `sodalis backup`
+        #[arg(long, value_name = "DIR")]
+        backup: PathBuf,
+        /// The new directory to hand over
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+    },
     /// Declare that a stopped node's data is from the past, so that it signs no epoch again
     Restore {
-        /// The output of `sodalis backup`, for an empty data directory
+        /// The output of `export`, or this operator's own backup, for an empty data directory
         #[arg(long, value_name = "DIR")]
         backup: Option<PathBuf>,
     },
@@ -108,6 +117,9 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
         let checkpoint = read_checkpoint(checkpoint, &consortium)?;
         return sign_checkpoint(&checkpoint, &consortium, keys, output);
     }
+    if let Action::Export { backup, output } = &action {
+        return export_backup(backup, output);
+    }
     let config_path = connection.find_config_path()?;
     let connect = || Connection::connect_to_groups(&config_path);
     let accept_checkpoint = async |path: PathBuf| {
@@ -117,6 +129,7 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
         anyhow::Ok((checkpoint, connection.consortium))
     };
     match action {
+        Action::Export { .. } => unreachable!("it needs no configuration, and has returned above"),
         Action::Restore { backup } => restore_node(&config_path, backup.as_deref())?,
         Action::Begin => {
             let epoch = call_own_group(&connect().await?, BeginRecovery).await?;

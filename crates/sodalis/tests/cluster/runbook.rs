@@ -71,6 +71,22 @@ fn run_command(cluster: &TestCluster, arguments: &str) {
     assert!(output.status.success(), "{arguments}: {output:?}");
 }
 
+/// Fills `$BACKUP` from a member's backup, and requires that it has none of the member's own files.
+fn export_member_backup(cluster: &TestCluster) {
+    let script = "sodalis allowlist add 11.0.0.1 --reason peer --config config.toml
+                  sodalis backup --output backup --config config.toml
+                  ls backup/allowlist-v1.json backup/events.jsonl backup/snapshot.redb";
+    try_script(cluster, script, "m01").unwrap();
+    let script = list_steps("Use a member's backup")[0].script;
+    try_script(cluster, script, "m01").unwrap();
+    let paths = try_script(cluster, "cd \"$BACKUP\"; find . -type f | sort", "m01").unwrap();
+    let (bodies, others): (Vec<_>, Vec<_>) =
+        paths.lines().partition(|path| path.starts_with("./ledger/bodies-v1/"));
+    assert_eq!(others, ["./consortium.toml", "./ledger/entries.redb"]);
+    assert!(!bodies.is_empty());
+    assert!(try_script(cluster, script, "m01").unwrap_err().contains("is not empty"));
+}
+
 fn fetch_submission(
     cluster: &TestCluster,
     gateway: &str,
@@ -86,7 +102,7 @@ fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission()
         GroupSet::FOUR.into_iter().flat_map(|group| (1..=3).map(move |it| format!("{group}{it}")));
     let (nodes, operators) = (Vec::from_iter(nodes), ["a1", "b1", "c1", "d1"]);
     cluster.wait_for_contributors(6);
-    run_command(&cluster, "backup --output backup");
+    export_member_backup(&cluster);
     let records = [0, 1, 2].map(|index| create_probes(index, "11.0.3.7", 5));
     let unsaved_result = cluster.publish_records(&records);
     assert_eq!(list_prefixes(&unsaved_result), ["11.0.3.0/24"]);
