@@ -12,6 +12,7 @@ mod events;
 mod migration;
 mod misp_feed;
 mod own_reports;
+mod saved_snapshot;
 mod snapshot;
 mod store;
 mod tables;
@@ -26,10 +27,11 @@ pub use addresses::{
     Releases,
 };
 pub use events::{
-    Change, Event, EventBatch, EventCursor, EventId, EventLog, EventType, OwnFlood, OwnFloodUpdate,
-    RemovalReason,
+    Change, ConsumerSet, Event, EventBatch, EventCursor, EventId, EventLog, EventType, OwnFlood,
+    OwnFloodUpdate, RemovalReason,
 };
 pub use own_reports::{ListValue, OwnReports};
+pub use saved_snapshot::{PreviousSnapshot, REPLACED_SNAPSHOT_DIRECTORY};
 pub use snapshot::{SNAPSHOT_FILE, save_snapshot};
 pub use store::{Position, Store, Update};
 pub use trends::{

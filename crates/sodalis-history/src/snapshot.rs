@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use redb::ReadTransaction;
 use sodalis_host::{Disk, ignore_not_found};
 
+use crate::saved_snapshot::{PreviousSnapshot, REPLACED_SNAPSHOT_DIRECTORY, merge_saved_snapshot};
 use crate::tables::{ALL_TABLES, CACHE_BYTES, CREATION_TIME_KEY, FORMAT_VERSION, write_metadata};
 
 /// In a backup. A gateway that starts without a database takes this file for it.
@@ -42,19 +43,28 @@ pub(crate) fn write_snapshot(
     }
 }
 
-/// Replaces [`SNAPSHOT_FILE`] on `disk` by the stream `input`, unless that is incomplete.
-pub fn save_snapshot(input: impl Read, disk: &dyn Disk) -> Result<()> {
+/// Replaces [`SNAPSHOT_FILE`] on `disk` by the stream `input`, unless that is incomplete or older.
+pub fn save_snapshot(input: impl Read, disk: &dyn Disk) -> Result<PreviousSnapshot> {
     ignore_not_found(disk.remove_file(TEMPORARY_FILE))?;
-    if let Err(error) = fill_temporary_file(io::BufReader::new(input), disk) {
+    let previous = fill_temporary_file(io::BufReader::new(input), disk)
+        .and_then(|database| merge_saved_snapshot(disk, &database))
         // Frees the space on a full disk. The first error is the one to report.
-        let _ = disk.remove_file(TEMPORARY_FILE);
-        return Err(error);
+        .inspect_err(|_| drop(disk.remove_file(TEMPORARY_FILE)))?;
+    if previous == PreviousSnapshot::Moved {
+        let path = format!("{REPLACED_SNAPSHOT_DIRECTORY}/{}.redb", Timestamp::now());
+        disk.create_directory(REPLACED_SNAPSHOT_DIRECTORY)?;
+        disk.rename_file(SNAPSHOT_FILE, &path)?;
+        disk.sync_path(REPLACED_SNAPSHOT_DIRECTORY)?;
     }
-    disk.rename_file(TEMPORARY_FILE, SNAPSHOT_FILE)?;
-    Ok(disk.sync_path("")?)
+    match previous {
+        PreviousSnapshot::Kept => disk.remove_file(TEMPORARY_FILE)?,
+        _ => disk.rename_file(TEMPORARY_FILE, SNAPSHOT_FILE)?,
+    }
+    disk.sync_path("")?;
+    Ok(previous)
 }
 
-fn fill_temporary_file(mut input: impl Read, disk: &dyn Disk) -> Result<()> {
+fn fill_temporary_file(mut input: impl Read, disk: &dyn Disk) -> Result<redb::Database> {
     let format = read_number(&mut input)?;
     ensure!(
         format == FORMAT_VERSION,
@@ -76,7 +86,8 @@ fn fill_temporary_file(mut input: impl Read, disk: &dyn Disk) -> Result<()> {
     }
     // The gateway continues after the snapshot, so a restored one has lost events.
     write_metadata(&transaction, CREATION_TIME_KEY, &Timestamp::MIN)?;
-    Ok(transaction.commit()?)
+    transaction.commit()?;
+    Ok(database)
 }
 
 fn read_number(input: &mut impl Read) -> Result<u32> {

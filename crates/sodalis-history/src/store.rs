@@ -77,7 +77,7 @@ impl Store {
     pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
         let database = Arc::new(Database::new(disk));
         Self {
-            events: EventLog { database: database.clone() },
+            events: EventLog { database: database.clone(), assignment_lock: Mutex::default() },
             addresses: AddressIndex::new(database.clone(), timing, retention),
             trends: Trends::new(database.clone(), timing),
             database,
@@ -165,6 +165,16 @@ impl Store {
         Ok(())
     }
 
+    /// Stores the address history and the trends that are in memory only.
+    pub fn save_history(&self, generation: u64) -> Result<()> {
+        let _writer = self.writer.lock();
+        if let Some(segment) = self.addresses.create_segment()? {
+            self.commit_in_generation(generation, |it| self.write_history(&segment, it))?;
+            self.discard_stored_history();
+        }
+        Ok(())
+    }
+
     /// Fills a log that has never had an event from [`EventLog::BACKUP_FILE_NAME`], if that exists.
     pub fn import_events(&self, now: Timestamp) -> Result<Position> {
         self.use_tracker(|tracker, generation| {
@@ -233,10 +243,15 @@ impl Store {
     /// `is_stored` is whether [`Self::write_history`] has just stored all earlier epochs.
     fn extend_history(&self, epoch: &EpochUpdate, is_stored: bool) {
         if is_stored {
-            self.trends.discard_pending_totals();
+            self.discard_stored_history();
         }
         self.trends.add_epoch(epoch);
-        self.addresses.add_epoch(epoch, is_stored);
+        self.addresses.add_epoch(epoch);
+    }
+
+    fn discard_stored_history(&self) {
+        self.trends.discard_pending_totals();
+        self.addresses.discard_stored_rows();
     }
 
     fn check_generation(&self, generation: u64) -> Result<()> {

@@ -13,7 +13,7 @@ use sodalis_host::Host;
 use sodalis_protocol::ledger::{ChainHead, Entry};
 use sodalis_protocol::{Epoch, GroupSet, Party};
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
@@ -69,6 +69,8 @@ pub(crate) struct Storage {
     contradiction: Mutex<Option<String>>,
     /// Its lock is taken after that of the index of `bodies`.
     pub retention_policy: Mutex<RetentionPolicy>,
+    /// See [`Ledger::set_first_needed_epoch`].
+    first_needed_epoch: watch::Sender<Epoch>,
     pub bodies: BodyStore,
 }
 
@@ -229,12 +231,34 @@ impl Ledger {
     /// Each remaining entry has its own signatures.
     pub async fn enforce_retention(&self, retention: Duration) -> Infallible {
         self.storage.retention_policy.lock().retention = retention;
-        loop {
+        let mut needed_epochs = self.storage.first_needed_epoch.subscribe();
+        let remove_expired = async || {
             if let Err(error) = self.run_job(Storage::remove_expired).await {
                 tracing::warn!(%error, "cannot delete expired results");
             }
-            tokio::time::sleep(RETENTION_INTERVAL).await;
+        };
+        loop {
+            let needed_epoch = *needed_epochs.borrow();
+            remove_expired().await;
+            let (deadline, first_epoch) =
+                (Instant::now() + RETENTION_INTERVAL, self.get_first_retained_epoch());
+            let release = needed_epochs.wait_for(|&epoch| epoch >= first_epoch);
+            if needed_epoch < first_epoch && timeout_at(deadline, release).await.is_ok() {
+                remove_expired().await;
+            }
+            sleep_until(deadline).await;
         }
+    }
+
+    /// Returns the first epoch that the retention and the size limit allow.
+    pub fn get_first_retained_epoch(&self) -> Epoch {
+        self.storage.get_first_retained_epoch()
+    }
+
+    /// Keeps the stored results from `epoch` on, also before [`Self::get_first_retained_epoch`],
+    /// because this process could not restart without them.
+    pub fn set_first_needed_epoch(&self, epoch: Epoch) {
+        self.storage.first_needed_epoch.send_replace(epoch);
     }
 
     /// Writes what is in memory only, and repeats failed writes. No download waits for it, so results
@@ -310,6 +334,7 @@ impl Storage {
             party_locks: Mutex::default(),
             contradiction: Mutex::default(),
             retention_policy: Mutex::new(RetentionPolicy::new(epoch_seconds)),
+            first_needed_epoch: watch::Sender::new(Epoch(u64::MAX)),
             bodies,
         };
         storage.use_store(|_| Ok(()))?;
@@ -664,16 +689,22 @@ impl Storage {
         let index = self.bodies.index.borrow();
         self.retention_policy.lock().apply_size_limit(index.list_sizes());
         drop(index);
-        let remove_references = |first_epoch| {
-            self.bodies.index.send_modify(|index| index.remove_references_before(first_epoch));
+        let remove_references = || {
+            let retained_epoch = self.get_first_retained_epoch();
+            let first_epoch = retained_epoch.min(*self.first_needed_epoch.borrow());
+            self.bodies.index.send_modify(|index| {
+                index.remove_references_before(first_epoch);
+                // Otherwise a process that catches up would download far more than its limit.
+                index.expire_bodies(first_epoch..retained_epoch);
+            });
+            first_epoch
         };
         // The bodies go first, because the database needs free space to delete an entry.
-        remove_references(self.get_first_retained_epoch());
+        remove_references();
         let collection = self.bodies.collect_garbage();
         self.use_store(|store| {
-            let first_epoch = self.get_first_retained_epoch();
             // Opening the database has added the references of all its entries.
-            remove_references(first_epoch);
+            let first_epoch = remove_references();
             let oldest = store.read_entries(Epoch(0), 1, 0)?.pop();
             if oldest.is_some_and(|entry| entry.epoch < first_epoch) {
                 store.remove_entries_before(first_epoch)?;

@@ -3,6 +3,7 @@
 
 mod events;
 mod lost_events;
+mod needed_results;
 mod own_flood_tasks;
 mod own_floods;
 mod own_sources;
@@ -95,6 +96,8 @@ impl MaterializedViews {
         config: &GatewayConfig,
         registry: &mut Registry,
     ) -> anyhow::Result<Arc<Self>> {
+        // Until `report_needed_results` knows better.
+        gateway.ledger.set_first_needed_epoch(Epoch(0));
         let blocklist =
             BlocklistService::open_for_gateway(gateway.clone(), intake.clone(), config, registry);
         let timing = gateway.get_consortium().get_latest().timing;
@@ -133,6 +136,7 @@ impl MaterializedViews {
                 never = self.blocklist.measure_impact() => never,
                 never = self.blocklist.update_outputs() => never,
                 never = self.update_store() => never,
+                never = self.report_needed_results() => never,
                 never = self.measure_value() => never,
                 never = self.follow_own_floods() => never,
                 never = self.store_own_floods() => never,

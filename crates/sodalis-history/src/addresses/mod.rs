@@ -106,6 +106,12 @@ impl AddressIndex {
         self.pending.lock().next_epoch
     }
 
+    /// Returns the first epoch whose result a restart would have to read from the ledger again.
+    pub fn get_first_unsaved_epoch(&self) -> Epoch {
+        let pending = self.pending.lock();
+        if pending.epochs.is_empty() { pending.next_epoch } else { pending.epochs.start }
+    }
+
     pub(crate) fn is_next_epoch(&self, update: &EpochUpdate) -> bool {
         (update.expected_epoch..=update.epoch).contains(&self.get_next_epoch())
     }
@@ -119,19 +125,23 @@ impl AddressIndex {
 
     /// Returns the pending rows if they must be stored before `update` is added.
     pub(crate) fn find_due_segment(&self, update: &EpochUpdate) -> Result<Option<DueSegment>> {
-        let PendingRows { epochs, rows, release_count, missing_epochs, .. } =
-            self.pending.lock().clone();
-        let day = self.get_day(epochs.start);
-        // After a restart, the ledger must still have the pending epochs.
+        let PendingRows { epochs, rows, release_count, .. } = self.pending.lock().clone();
+        // The ledger keeps the pending epochs, also beyond its retention.
         let max_epoch_count = MAX_PENDING_EPOCH_COUNT.min(self.retained_epoch_count / 4);
-        let is_due = day != self.get_day(update.epoch)
+        let is_due = self.get_day(epochs.start) != self.get_day(update.epoch)
             || epochs.start + max_epoch_count <= update.epoch
             || release_count > MAX_PENDING_RELEASE_COUNT
             || rows.len() > MAX_PENDING_ROW_COUNT;
-        if epochs.is_empty()
-            || !is_due
-            || !matches!(update.findings, EpochFindings::Published { .. })
-        {
+        if !is_due || !matches!(update.findings, EpochFindings::Published { .. }) {
+            return Ok(None);
+        }
+        self.create_segment()
+    }
+
+    /// Returns the pending rows, if there are any.
+    pub(crate) fn create_segment(&self) -> Result<Option<DueSegment>> {
+        let PendingRows { epochs, rows, missing_epochs, .. } = self.pending.lock().clone();
+        if epochs.is_empty() {
             return Ok(None);
         }
         let (stored, mut all_missing): (Range<Epoch>, Vec<Range<Epoch>>) =
@@ -148,9 +158,11 @@ impl AddressIndex {
             start_epoch.max(self.timing.get_epoch_at(first_retained_day * DAY_MILLIS));
         // A commit that has reported an error may have stored them already.
         all_missing.extend(missing_epochs.into_iter().filter(|missing| missing.end > stored.end));
+        // Later ones stay pending.
+        all_missing.retain(|missing| missing.end <= epochs.end);
         all_missing.retain(|missing| missing.end > start_epoch);
         Ok(Some(DueSegment {
-            day,
+            day: self.get_day(epochs.start),
             first_epoch: epochs.start,
             rows,
             first_retained_day,
@@ -159,13 +171,19 @@ impl AddressIndex {
         }))
     }
 
+    /// Follows the commit of the segment that has the pending rows.
+    pub(crate) fn discard_stored_rows(&self) {
+        let pending = &mut *self.pending.lock();
+        let mut missing_epochs = std::mem::take(&mut pending.missing_epochs);
+        missing_epochs.retain(|missing| missing.end > pending.epochs.end);
+        *pending =
+            PendingRows { next_epoch: pending.next_epoch, missing_epochs, ..Default::default() };
+    }
+
     /// `update` must pass [`Self::is_next_epoch`].
-    pub(crate) fn add_epoch(&self, update: &EpochUpdate, is_segment_stored: bool) {
+    pub(crate) fn add_epoch(&self, update: &EpochUpdate) {
         let (pending, epoch) = (&mut *self.pending.lock(), update.epoch);
         let next_epoch = pending.next_epoch;
-        if is_segment_stored {
-            *pending = PendingRows::default();
-        }
         pending.next_epoch = epoch + 1;
         pending.add_missing_epochs(next_epoch..epoch);
         let sources = match update.findings {

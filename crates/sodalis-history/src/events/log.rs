@@ -1,10 +1,11 @@
-//! Reads the stored events, and keeps the positions of their consumers.
+//! Reads the stored events.
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use anyhow::Result;
 use jiff::Timestamp;
+use parking_lot::Mutex;
 use redb::{ReadTransaction, ReadableTable};
 
 use super::id::EventId;
@@ -12,12 +13,12 @@ use super::storage::read_progress;
 use super::tracker::Progress;
 use super::{Event, EventBatch, EventCursor};
 use crate::database::Database;
-use crate::tables::{
-    BATCHES, COMPACTED_BATCHES, decode_rows, decompress_text, read_metadata, write_metadata,
-};
+use crate::tables::{BATCHES, COMPACTED_BATCHES, decode_rows, decompress_text};
 
 pub struct EventLog {
     pub(crate) database: Arc<Database>,
+    /// Serializes [`Self::assign_cursors`], which every consumer of a set calls.
+    pub(crate) assignment_lock: Mutex<()>,
 }
 
 impl EventLog {
@@ -65,17 +66,6 @@ impl EventLog {
     pub fn find_end_cursor(&self) -> Result<EventCursor> {
         let Progress { last_id, loss_id, .. } = self.database.read_snapshot(read_progress)?;
         Ok(EventCursor { after_id: last_id, compacted_id: last_id, loss_id })
-    }
-
-    /// Returns the position up to which `consumer` has acknowledged events, unless it is new.
-    pub fn read_cursor(&self, consumer: &str) -> Result<Option<EventCursor>> {
-        self.database
-            .read_snapshot(|snapshot| read_metadata(snapshot, &format!("cursor {consumer}")))
-    }
-
-    pub fn write_cursor(&self, consumer: &str, cursor: EventCursor) -> Result<()> {
-        let name = format!("cursor {consumer}");
-        self.database.commit_change(|transaction| write_metadata(transaction, &name, &cursor))
     }
 }
 

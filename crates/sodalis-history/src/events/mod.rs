@@ -1,6 +1,7 @@
 //! The changes that a member's operators act on, in a durable log.
 
 mod compaction;
+mod consumers;
 mod cursor;
 mod id;
 mod import;
@@ -18,9 +19,11 @@ use sodalis_blocklist::{BlocklistEntry, Evidence};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
+pub use self::consumers::ConsumerSet;
 pub use self::cursor::{EventBatch, EventCursor};
 pub use self::log::EventLog;
 pub use self::own_floods::OwnFloodUpdate;
+pub(crate) use self::storage::read_progress;
 pub(crate) use self::tracker::Tracker;
 pub(crate) use self::version2::convert_format_2;
 pub use id::EventId;

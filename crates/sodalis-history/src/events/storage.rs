@@ -24,7 +24,7 @@ const OWN_SOURCE_SEQUENCE: &str = "own sources";
 const OWN_FLOOD_SEQUENCE: &str = "own floods";
 const MIN_EVENTS_PER_CHECKPOINT: usize = 4096;
 
-pub(super) fn read_progress(snapshot: &ReadTransaction) -> Result<Progress> {
+pub(crate) fn read_progress(snapshot: &ReadTransaction) -> Result<Progress> {
     read_metadata(snapshot, PROGRESS_KEY)
 }
 

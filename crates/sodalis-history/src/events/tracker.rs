@@ -52,7 +52,7 @@ pub(crate) struct Progress {
     pub last_id: EventId,
     pub(super) last_time: Timestamp,
     /// An id that precedes all events after the newest loss of events, or 0.
-    pub(super) loss_id: EventId,
+    pub loss_id: EventId,
     /// The periods whose events may have been lost.
     pub(super) losses: Vec<Range<Timestamp>>,
     /// The first epoch that the announced entries do not cover.

@@ -136,6 +136,48 @@ fn totals_outlast_the_results_and_are_deleted_after_400_days() {
 }
 
 #[test]
+fn backup_keeps_the_totals_that_the_gateway_has_lost() {
+    let [original, replacement, backup] = [(); 3].map(|()| TempDir::new().unwrap());
+    let disk = SystemDisk::open_directory(backup.path()).unwrap();
+    let add_half_hours = |store: &Store, indexes: std::ops::Range<u64>| {
+        for index in indexes {
+            add_epoch(store, FIRST_EPOCH + index * EPOCHS_PER_HOUR / 2, &[], &Activity::default());
+        }
+        store.save_history(0).unwrap();
+    };
+    let run_backup = |store: &Store| {
+        let mut stream = Vec::new();
+        store.write_snapshot(&mut stream).unwrap();
+        save_snapshot(&stream[..], &disk).unwrap()
+    };
+    let store = open_store(&original);
+    add_half_hours(&store, 0..71);
+    assert_eq!(run_backup(&store), PreviousSnapshot::Superseded);
+
+    // The new database is rebuilt from a ledger that starts within an hour of the second day.
+    let store = open_store(&replacement);
+    assert_eq!(run_backup(&store), PreviousSnapshot::Kept);
+    store.check_for_loss(true, None, get_time(FIRST_EPOCH)).unwrap();
+    add_half_hours(&store, 61..65);
+    assert_eq!(run_backup(&store), PreviousSnapshot::Kept);
+    add_half_hours(&store, 65..80);
+    assert_eq!(run_backup(&store), PreviousSnapshot::Moved);
+    add_half_hours(&store, 80..144);
+    assert_eq!(run_backup(&store), PreviousSnapshot::Superseded);
+    assert_eq!(backup.path().join(REPLACED_SNAPSHOT_DIRECTORY).read_dir().unwrap().count(), 1);
+
+    let restored = open_store(&backup);
+    let (times, now) =
+        (get_time(FIRST_EPOCH)..Timestamp::MAX, get_time(FIRST_EPOCH + 72 * EPOCHS_PER_HOUR - 1));
+    for (step, expected) in [(Step::Hour, vec![2; 72]), (Step::Day, vec![48; 3])] {
+        let series =
+            restored.trends.read_series(Subject::ALL_SOURCES, times.clone(), Some(step), now);
+        let counts = series.unwrap().points.into_iter().map(|point| point.published_epochs);
+        assert_eq!(Vec::from_iter(counts), expected, "{step:?}");
+    }
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn measure_trends_of_13_months() {
     let port_count = std::env::var("PORT_COUNT").map_or(10_000, |text| text.parse().unwrap());

@@ -4,6 +4,7 @@
 //! history. So both continue at the same epoch after a restart.
 
 mod blocks;
+mod merge;
 mod query;
 mod subject;
 
@@ -21,6 +22,7 @@ use sodalis_sketch::{Activity, Flag, Service, Source, Vector};
 
 pub use self::blocks::Step;
 use self::blocks::{Row, add_rows, remove_periods_before};
+pub(crate) use self::merge::merge_totals;
 pub use self::query::{Point, Ranking, RankingOrder, RankingRow, Series};
 pub use self::subject::{Dimension, Subject, Totals};
 use crate::database::Database;
@@ -106,7 +108,9 @@ fn get_first_retained_hour(newest_hour: u32) -> u32 {
     (newest_hour / 24).saturating_sub(RETAINED_DAY_COUNT) * 24
 }
 
-fn read_end_epoch(metadata: &impl ReadableTable<&'static str, &'static [u8]>) -> Result<Epoch> {
+pub(crate) fn read_end_epoch(
+    metadata: &impl ReadableTable<&'static str, &'static [u8]>,
+) -> Result<Epoch> {
     let bytes = metadata.get(END_EPOCH_KEY)?;
     Ok(bytes.map(|bytes| serde_json::from_slice(bytes.value())).transpose()?.unwrap_or_default())
 }

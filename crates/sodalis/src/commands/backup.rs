@@ -8,7 +8,9 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 use sodalis_blocklist::{ALLOWLIST_FILE, AllowlistEntry};
 use sodalis_gateway::GatewayConfig;
-use sodalis_history::{SNAPSHOT_FILE, save_snapshot};
+use sodalis_history::{
+    PreviousSnapshot, REPLACED_SNAPSHOT_DIRECTORY, SNAPSHOT_FILE, save_snapshot,
+};
 use sodalis_host::{Host, SystemHost, ignore_not_found, lock_directory, write_durably};
 use sodalis_ledger::{Ledger, Omissions, STORED_CONSORTIUM_FILE, VersionStore, extend_history};
 use sodalis_net::Peer;
@@ -158,8 +160,19 @@ impl Backup {
         let config = GatewayConfig::read_file(&self.config_path)?;
         match send_request(&config, Method::POST, "/v1/snapshot", None::<&()>) {
             Ok(snapshot) => {
-                save_snapshot(snapshot.into_reader(), &*self.host.get_disk())?;
-                println!("{} has the database in {SNAPSHOT_FILE}", self.output_directory.display());
+                let directory = self.output_directory.display();
+                match save_snapshot(snapshot.into_reader(), &*self.host.get_disk())? {
+                    PreviousSnapshot::Superseded => {
+                        println!("{directory} has the database in {SNAPSHOT_FILE}");
+                    }
+                    PreviousSnapshot::Moved => println!(
+                        "{directory} has the database in {SNAPSHOT_FILE}; it does not continue the \
+                         previous one, which is in {REPLACED_SNAPSHOT_DIRECTORY}"
+                    ),
+                    PreviousSnapshot::Kept => println!(
+                        "{directory} keeps its {SNAPSHOT_FILE}, because the gateway's database is older"
+                    ),
+                }
             }
             Err(error) if self.is_gateway_absent(&error) => {
                 println!("the database is not copied: {error:#}");

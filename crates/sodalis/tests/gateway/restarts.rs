@@ -225,6 +225,59 @@ fn webhooks_with_one_url_keep_their_own_backlogs() {
     receiver.wait_for_prefixes(&authorization, &prefixes);
 }
 
+#[test]
+fn webhook_keeps_its_backlog_when_its_neighbours_or_its_token_file_change() {
+    let receiver = Receiver::start_receiver();
+    let first = format!("{}start = 'now'\n", receiver.format_settings());
+    let gateway = TestGateway::start_gateway(&first);
+    std::fs::copy(gateway.get_path("token"), gateway.get_path("other-token")).unwrap();
+    let [second, edited] = ["token", "other-token"].map(|it| format!("{first}token_file = '{it}'"));
+    let (both, authorization) = (format!("{first}{second}"), format!("Bearer {TOKEN}"));
+    let prefixes = Vec::from_iter((0..4).map(|index| format!("11.0.{index}.1/32")));
+    let prefixes = Vec::from_iter(prefixes.iter().map(String::as_str));
+    // The second webhook is new at the first reload, so it lacks the first prefix.
+    let steps = [
+        (both, "none", &prefixes[..1]),
+        (format!("{first}{edited}"), &authorization, &prefixes[1..2]),
+        (edited, &authorization, &prefixes[1..3]),
+        (second, &authorization, &prefixes[1..]),
+    ];
+    for ((settings, authorization, expected), count) in steps.into_iter().zip(1..) {
+        gateway.wait_for_receivers();
+        receiver.state.lock().unwrap().refused_authorization = authorization.to_owned();
+        gateway.publish_sources(create_scanners(count));
+        gateway.wait_for_store();
+        gateway.reload_settings(&settings);
+        gateway.wait_for_receivers();
+        receiver.state.lock().unwrap().refused_authorization.clear();
+        receiver.wait_for_prefixes(authorization, expected);
+    }
+}
+
+#[test]
+fn history_and_trends_survive_a_restart_after_the_size_limit_has_deleted_their_results() {
+    let settings = "max_result_bytes = '1 MB'\nblocklist.expiry_seconds = 60";
+    let gateway = TestGateway::start_gateway(settings);
+    let first_epoch = gateway.publish_sources(vec![create_scanner("12.0.0.1")]);
+    // A stored body that no entry names yet fills the limit.
+    let filler = gateway.get_path(&format!(
+        "data/ledger/bodies-v1/{}-{}",
+        first_epoch + 100,
+        sodalis_protocol::Digest::default()
+    ));
+    fs::write(filler, vec![0; 1_000_000]).unwrap();
+    (0..9).for_each(|_| _ = gateway.publish_sources(create_scanners(1)));
+    // The limit is applied at each start.
+    let gateway = gateway.restart_gateway(settings);
+    wait_until("the first result is deleted", || {
+        (gateway.fetch_response(&format!("/v1/epochs/{first_epoch}")).0 == 404).then_some(())
+    });
+    let gateway = gateway.restart_gateway(settings);
+    let trends = gateway.fetch_json("/v1/trends?since=1d&step=day");
+    assert_eq!(trends["points"].as_array().unwrap().last().unwrap()["published_epochs"], 10);
+    assert_contains(&gateway.run_command("explain 12.0.0.1").unwrap(), "12.0.0.1/32: first seen");
+}
+
 /// It takes 30 s, after which a request for the findings would have failed.
 #[test]
 fn slow_download_delays_the_list_and_the_history_but_skips_no_epoch() {

@@ -488,6 +488,10 @@ async fn start_tasks(
     };
     let gateway = Gateway::open_with_parameters(parameters, &mut registry).await.unwrap();
     let token = ApiTokens::load_or_create(config, &*host.get_disk()).unwrap();
+    let expiry = std::time::Duration::from_secs(config.blocklist.expiry_seconds);
+    gateway.get_ledger().set_size_limit(config.max_result_bytes, expiry);
+    // Unlike in a process, the gateway's tasks start before the views are opened.
+    gateway.get_ledger().set_first_needed_epoch(Epoch(0));
     tokio::spawn(gateway.clone().run_tasks(disconnected.clone()));
     if groups != Groups::Silent {
         // The groups' answers must not move the clock after the test has set it.

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_history::{EventCursor, EventLog};
+use sodalis_history::{ConsumerSet, EventCursor, EventLog};
 use tokio::time::sleep;
 
 use super::WebhookSettings;
@@ -27,6 +27,7 @@ pub struct EventDelivery {
     sink: Arc<EventSink>,
     filter: TypeFilter,
     start: Start,
+    consumer_set: ConsumerSet,
     /// Names the cursor in the event log.
     cursor_name: String,
 }
@@ -63,11 +64,13 @@ impl EventSink {
 
 impl EventDelivery {
     pub fn new(sink: EventSink, settings: &WebhookSettings, all: &[WebhookSettings]) -> Self {
+        let consumer_set = settings.find_consumer_set(all);
         Self {
             sink: Arc::new(sink),
             filter: TypeFilter::new(&settings.list_types()),
             start: settings.get_start(),
-            cursor_name: settings.compute_cursor_name(all),
+            cursor_name: consumer_set.get_cursor_name(&settings.compute_consumer_id()).to_owned(),
+            consumer_set,
         }
     }
 
@@ -96,7 +99,10 @@ impl EventDelivery {
         let (feed, name, start) = (context.events, self.cursor_name.clone(), self.start);
         let first_cursor = match *acknowledged {
             Some(cursor) => cursor,
-            None => feed.use_log(move |log| open_cursor(log, &name, start)).await?,
+            None => {
+                let set = self.consumer_set.clone();
+                feed.use_log(move |log| open_cursor(log, &set, &name, start)).await?
+            }
         };
         let (mut cursor, mut events, mut has_gap) = (first_cursor, Vec::new(), false);
         // After a gap the log is read again, but such a receiver has no state to rebuild.
@@ -168,7 +174,13 @@ impl EventDelivery {
 }
 
 /// Returns the stored cursor, or else that of a new receiver.
-fn open_cursor(log: &EventLog, name: &str, start: Start) -> anyhow::Result<EventCursor> {
+fn open_cursor(
+    log: &EventLog,
+    set: &ConsumerSet,
+    name: &str,
+    start: Start,
+) -> anyhow::Result<EventCursor> {
+    log.assign_cursors(set)?;
     match (log.read_cursor(name)?, start) {
         (Some(cursor), _) => Ok(cursor),
         (None, Start::Beginning) => Ok(EventCursor::default()),

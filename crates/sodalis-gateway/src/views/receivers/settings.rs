@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use sodalis_history::EventType;
+use sodalis_history::{ConsumerSet, EventType};
 use sodalis_protocol::Digest;
 use ureq::http::Uri;
 
@@ -110,17 +110,22 @@ impl WebhookSettings {
         self.start.unwrap_or(if self.template.is_some() { Start::Now } else { Start::Beginning })
     }
 
-    /// A change of `url` or `types` starts a new cursor. `token_file` and `template` tell apart the
-    /// webhooks among `all` that have both in common.
-    pub(super) fn compute_cursor_name(&self, all: &[Self]) -> String {
+    /// Returns the webhooks among `all` with this `url` and these `types`. A change of either starts
+    /// a new cursor.
+    pub(super) fn find_consumer_set(&self, all: &[Self]) -> ConsumerSet {
         let key = (&self.url, &self.types);
-        let count = all.iter().filter(|other| (&other.url, &other.types) == key).count();
-        let hash = match (count, &self.template) {
-            (1, _) => Digest::hash_value("sodalis webhook v1", &key),
-            (_, None) => {
-                Digest::hash_value("sodalis webhook with token v1", &(key, &self.token_file))
-            }
-            (_, Some(template)) => Digest::hash_value(
+        let is_in_set = |it: &&Self| (&it.url, &it.types) == key && it.format == self.format;
+        ConsumerSet {
+            name: Digest::hash_value("sodalis webhook v1", &key).to_string(),
+            consumer_ids: all.iter().filter(is_in_set).map(Self::compute_consumer_id).collect(),
+        }
+    }
+
+    pub(super) fn compute_consumer_id(&self) -> String {
+        let key = (&self.url, &self.types);
+        let hash = match &self.template {
+            None => Digest::hash_value("sodalis webhook with token v1", &(key, &self.token_file)),
+            Some(template) => Digest::hash_value(
                 "sodalis webhook with template v1",
                 &(key, &self.token_file, template),
             ),
