@@ -6,7 +6,9 @@ use sodalis_flow::protocol::{ICMP, ICMPV6, TCP, UDP};
 use sodalis_flow::{FlowRecord, RecordKey};
 use sodalis_sketch::Service;
 
-use crate::flood::classify::get_amplification_vector;
+use crate::flood::classify::{
+    get_amplification_vector, is_peer_port, is_reflection_port, is_stream_port,
+};
 
 pub const FIN: u8 = 0x01;
 pub const SYN: u8 = 0x02;
@@ -209,7 +211,7 @@ pub fn is_session_port(port: u16) -> bool {
 pub fn is_server_port(protocol: u8, port: u16) -> bool {
     (1..FIRST_UNPRIVILEGED_PORT).contains(&port)
         || match protocol {
-            UDP => is_session_port(port) || get_amplification_vector(port).is_some(),
+            UDP => is_reflection_port(port) || is_stream_port(port) || is_peer_port(port),
             _ => get_service(protocol, port) != Service::Other,
         }
 }

@@ -71,6 +71,7 @@ pub struct Observation<Host, Address> {
     end_deciseconds: i16,
     /// The mean length of a packet.
     pub packet_bytes: u16,
+    /// For ICMP, it is 1 in a later fragment and otherwise 0.
     pub source_port: u16,
     /// The destination port, of TCP or UDP.
     pub port: u16,
@@ -141,7 +142,8 @@ fn create_observation<F: AddressFamily>(
 ) -> FamilyObservation<F> {
     let (protocol_code, (source_port, port)) = match record.get_ports() {
         Some(ports) => (if record.protocol == Some(TCP) { TCP_CODE } else { UDP_CODE }, ports),
-        None => (if record.is_icmp() { ICMP_CODE } else { 0 }, (0, 0)),
+        None if record.is_icmp() => (ICMP_CODE, (record.is_later_fragment.into(), 0)),
+        None => (0, (0, 0)),
     };
     let (packets, packet_bytes) = (count_packets(record), get_packet_bytes(record));
     let has_mixed_lengths = record.bytes.unwrap_or(0) != packets.wrapping_mul(packet_bytes.into());

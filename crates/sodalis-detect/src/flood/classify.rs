@@ -87,6 +87,8 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
         (ICMP, Some(0 | 3 | 4 | 5 | 12)) | (ICMPV6, Some(1 | 2 | 4 | 129)) => {
             (Vector::IcmpReply, Purpose::Answer)
         }
+        // It may be a reply, whose sender must not be blocked.
+        (ICMP | ICMPV6, None) if !record.is_later_fragment => (Vector::IcmpReply, Purpose::Control),
         (ICMP | ICMPV6, _) => (Vector::Icmp, Purpose::Control),
         (GRE, _) => (Vector::Gre, Purpose::Datagram),
         // IP in IP, 6in4, ESP, AH, EtherIP, L2TP, SCTP and MPLS in IP.
@@ -172,6 +174,12 @@ pub fn get_amplification_vector(source_port: u16) -> Option<Vector> {
         11211 => Vector::Memcached,
         _ => return None,
     })
+}
+
+/// Returns whether the servers of a known reflection protocol answer from UDP `port`.
+#[inline]
+pub fn is_reflection_port(port: u16) -> bool {
+    get_amplification_vector(port).is_some() || is_reflector_port(port)
 }
 
 /// Returns whether UDP `port` belongs to a further protocol that is known from reflection attacks:

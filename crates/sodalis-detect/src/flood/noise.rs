@@ -4,6 +4,7 @@
 //! range are Poisson distributed. The mean is estimated from the prefix's neighbours in its source, in
 //! its *zone* of 16 sources, and in its *block* of 256 sources. The highest estimate applies.
 
+use super::buckets::TICKS_PER_EPOCH;
 use super::row::{FloodRow, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::{RaisedZones, SOURCES_PER_BLOCK, compute_poisson_quantile};
@@ -18,8 +19,12 @@ const MIN_HOST_COUNT: usize = 16;
 const MIN_RANGE_SIZE: usize = 32;
 /// The fewest sources that show each other's noise: an IPv4 /21.
 const MIN_RANGE_SOURCE_COUNT: usize = 8;
-/// A random source address does not recur within a flow, so spoofed records have few samples.
-const MAX_SPOOFED_RECORD_SAMPLES: f32 = 4.0;
+/// The most samples of one draw of a source address, unless the records of its block show longer bursts.
+const MAX_DRAW_SAMPLES: f32 = 4.0;
+/// The fewest hosts of a zone whose heavy records may be bursts. Sparser ones hardly coincide at three members.
+const MIN_BURST_HOST_COUNT: usize = 32;
+/// The longest record of a single burst.
+const MAX_BURST_TICKS: u32 = TICKS_PER_EPOCH / 8;
 /// The bits by which a zone is shorter than a source, and a block than a zone.
 const RANGE_BITS: u32 = 4;
 
@@ -28,27 +33,39 @@ pub fn get_block_shift<F: AddressFamily>() -> u32 {
     2 * F::LEVEL_BITS + 2 * RANGE_BITS
 }
 
-/// The records from which the prefixes of one source are not noise.
+/// The samples that a spoofer leaves with one draw of a source address. With fixed ports, a record has all
+/// draws of its address.
+#[derive(Clone, Copy)]
+struct DrawSize {
+    typical: f32,
+    max: f32,
+}
+
+/// The draws from which the prefixes of one source are not noise.
 #[derive(Clone, Copy)]
 pub struct Floors {
     pub host: f32,
     pub subnet: f32,
     pub source: f32,
-    /// The samples of a typical spoofed record.
-    record_samples: f32,
+    draw_size: DrawSize,
+    /// Whether noise hits most hosts.
+    is_dense: bool,
 }
 
 impl Floors {
-    /// Returns whether `rows` have at least `floor` records, or a record that no spoofer leaves.
+    /// Returns whether `rows` have at least `floor` draws. In sparse noise, one record that has the samples
+    /// of so many typical draws suffices.
     pub fn is_reached<F: AddressFamily>(&self, rows: &[FloodRow<F>], floor: f32) -> bool {
-        let is_flow =
-            |row: &FloodRow<F>| row.samples > MAX_SPOOFED_RECORD_SAMPLES && !row.is_folded();
-        count_records(rows, self.record_samples) >= floor || rows.iter().any(is_flow)
+        let DrawSize { typical, max } = self.draw_size;
+        let is_flow = |row: &FloodRow<F>| {
+            row.samples > max && row.samples >= floor * typical && !row.is_folded()
+        };
+        count_draws(rows, self.draw_size) >= floor || (!self.is_dense && rows.iter().any(is_flow))
     }
 
     /// Returns this source, if noise could give it `min_samples`.
     pub fn measure_rise(&self, min_samples: f32) -> RaisedZones {
-        let samples = self.source * self.record_samples;
+        let samples = self.source * self.draw_size.typical;
         let source_count = u64::from(samples > min_samples);
         RaisedZones { source_count, record_count: 0.0, max_floor: samples as u64 * COUNT_SCALE }
     }
@@ -71,13 +88,11 @@ pub fn visit_sources<F: AddressFamily>(
     let (source_shift, block_shift) = (2 * F::LEVEL_BITS, get_block_shift::<F>());
     let mut counts = Vec::new();
     for block in split_by_prefix(rows, block_shift) {
-        let record_samples = estimate_record_samples(block);
+        let draw_size = estimate_draw_size(block);
         let mut estimate_mean = |rows: &[FloodRow<F>], shift, size| {
             counts.clear();
             if split_by_prefix(rows, 0).nth(MIN_HOST_COUNT - 1).is_some() {
-                counts.extend(
-                    split_by_prefix(rows, shift).map(|it| count_records(it, record_samples)),
-                );
+                counts.extend(split_by_prefix(rows, shift).map(|it| count_draws(it, draw_size)));
             }
             estimate_poisson_mean(&mut counts, size)
         };
@@ -87,7 +102,7 @@ pub fn visit_sources<F: AddressFamily>(
             estimate_mean(block, shift, size) + dropped_count / size as f32
         });
         let block_means = Means { host, source };
-        let mut cached = (block_means, compute_floors::<F>(block_means, record_samples));
+        let mut cached = (block_means, compute_floors::<F>(block_means, draw_size));
         for zone in split_by_prefix(block, source_shift + RANGE_BITS) {
             let mut zone_means = block_means;
             if zone.len() >= MIN_HOST_COUNT {
@@ -101,12 +116,12 @@ pub fn visit_sources<F: AddressFamily>(
             }
             for rows in split_by_prefix(zone, source_shift) {
                 let mut means = zone_means;
-                if rows.len() >= MIN_HOST_COUNT {
+                if rows.len() >= MIN_HOST_COUNT && !has_even_flows(rows) {
                     let size = measure_range(rows, 0).max(MIN_RANGE_SIZE);
                     means.host = means.host.max(estimate_mean(rows, 0, size));
                 }
                 if cached.0 != means {
-                    cached = (means, compute_floors::<F>(means, record_samples));
+                    cached = (means, compute_floors::<F>(means, draw_size));
                 }
                 visit(rows, cached.1);
             }
@@ -121,21 +136,56 @@ fn measure_range<F: AddressFamily>(rows: &[FloodRow<F>], shift: u32) -> usize {
 }
 
 /// Returns the independent draws of a source address that `rows` would take.
-fn count_records<F: AddressFamily>(rows: &[FloodRow<F>], record_samples: f32) -> f32 {
-    match record_samples {
+fn count_draws<F: AddressFamily>(rows: &[FloodRow<F>], draw_size: DrawSize) -> f32 {
+    match draw_size.typical {
         1.0 => sum_samples(rows),
-        _ => rows.iter().map(|row| (row.samples / MAX_SPOOFED_RECORD_SAMPLES).max(1.0)).sum(),
+        _ => rows.iter().map(|row| (row.samples / draw_size.max).max(1.0)).sum(),
     }
 }
 
-/// Returns the usual samples of the small records in `block`. It is above 1 if a spoofer sends several
-/// packets from each address.
-fn estimate_record_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> f32 {
-    let small = block.iter().map(|row| row.samples).filter(|&it| it <= MAX_SPOOFED_RECORD_SAMPLES);
+/// The size is above 1 if a spoofer in `block` sends several packets from each address.
+fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>]) -> DrawSize {
+    let small = block.iter().map(|row| row.samples).filter(|&it| it <= MAX_DRAW_SAMPLES);
     let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
+    if 2 * count < block.len()
+        && let Some(samples) = find_burst_samples(block)
+    {
+        return DrawSize { typical: samples, max: samples };
+    }
     // The mean, less about one standard error.
     let mean = (sum - (count as f32).sqrt()) / count as f32;
-    if count < MIN_HOST_COUNT { 1.0 } else { mean.round().max(1.0) }
+    let typical = if count < MIN_HOST_COUNT { 1.0 } else { mean.round().max(1.0) };
+    DrawSize { typical, max: MAX_DRAW_SAMPLES }
+}
+
+/// Returns the samples of a burst, if the heavy records of `block` have different multiples of them, and those
+/// with only one burst are short.
+fn find_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
+    let compute_gcd = |mut divisor: u32, mut remainder: u32| {
+        while remainder > 0 {
+            (divisor, remainder) = (remainder, divisor % remainder);
+        }
+        divisor
+    };
+    let mut heavy = block.iter().filter(|row| row.samples > MAX_DRAW_SAMPLES);
+    let samples = heavy.clone().map(|row| row.samples as u32).fold(0, compute_gcd) as f32;
+    let is_short = |row: &FloodRow<F>| {
+        row.get_span().oldest - row.get_span().newest <= MAX_BURST_TICKS || row.is_folded()
+    };
+    let is_dense = |zone| split_by_prefix(zone, 0).nth(MIN_BURST_HOST_COUNT - 1).is_some();
+    (samples > 1.0
+        && heavy.clone().filter(|row| row.samples == samples).all(is_short)
+        && heavy.any(|row| row.samples > samples)
+        && split_by_prefix(block, 2 * F::LEVEL_BITS + RANGE_BITS).any(is_dense))
+    .then_some(samples)
+}
+
+/// Returns whether the hosts of `rows` have heavy flows whose samples differ less than random draws would.
+fn has_even_flows<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
+    let (min, max) = (split_by_prefix(rows, 0).map(sum_samples))
+        .fold((f32::INFINITY, 0_f32), |(min, max), it| (min.min(it), max.max(it)));
+    max - min <= min.sqrt()
+        && rows.iter().all(|it| it.samples > MAX_DRAW_SAMPLES && !it.is_folded())
 }
 
 /// Returns an upper estimate of the mean of `size` Poisson variables, of which `counts` are not 0.
@@ -149,16 +199,20 @@ fn estimate_poisson_mean(counts: &mut [f32], size: usize) -> f32 {
         counts.sort_unstable_by(f32::total_cmp);
         let [lower, median, upper] = [1, 2, 3].map(|quarter| counts[counts.len() * quarter / 4]);
         // Poisson counts have an interquartile range of 1.35 standard deviations. Counts that differ
-        // much more belong to real senders.
+        // much more belong to real senders, unless those would fill several sources.
         let max_range = 1.35 * median.sqrt() * (1.0 + 12.0 / (size as f32).sqrt()) + 2.0;
-        if upper - lower <= max_range || size > SOURCES_PER_BLOCK { median + 1.0 } else { 0.5 }
+        match upper - lower {
+            range if range <= max_range => median + 1.0,
+            range if size > SOURCES_PER_BLOCK => upper + 3.0 * range,
+            _ => 0.5,
+        }
     };
     mean + 2.0 * (mean / size as f32).sqrt()
 }
 
-fn compute_floors<F: AddressFamily>(means: Means, record_samples: f32) -> Floors {
+fn compute_floors<F: AddressFamily>(means: Means, draw_size: DrawSize) -> Floors {
     let subnet_mean = means.host * (1 << F::LEVEL_BITS) as f32;
     let [host, subnet, source] = [means.host, subnet_mean, means.source]
         .map(|mean| compute_poisson_quantile(mean.into(), FALSE_VOTE_PROBABILITY) as f32);
-    Floors { host, subnet, source, record_samples }
+    Floors { host, subnet, source, draw_size, is_dense: means.host > 1.0 }
 }

@@ -179,6 +179,10 @@ impl<F: AddressFamily> FloodRow<F> {
         self.counted_vector == Some(Vector::Fragment)
     }
 
+    pub fn is_icmp_fragment(&self) -> bool {
+        self.vector == Vector::Icmp && self.source_port == 1
+    }
+
     /// The rows of a host are ordered by this.
     pub fn get_vector_and_destination(&self) -> (Vector, F::Address) {
         (self.vector, self.destination)

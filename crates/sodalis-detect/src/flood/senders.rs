@@ -127,6 +127,7 @@ impl<F: AddressFamily> Senders<F> {
         self.rows.extend_from_slice(rows);
         let rows = &mut self.rows[start..];
         assign_fragments(rows);
+        assign_icmp_fragments(rows);
         rows.sort_unstable_by_key(FloodRow::get_vector_and_destination);
         let (history, mix) = (get_history(is_initial), PacketMix::from_rows(rows.iter()));
         self.senders.push(Sender {
@@ -191,6 +192,19 @@ impl PacketMix {
         Self {
             carries_data: data * MAX_PACKETS_PER_DATA_PACKET >= packets,
             mixed_samples: mixed / packets * samples,
+        }
+    }
+}
+
+/// Later ICMP fragments have no type. They count as requests, unless most of their sender's other ICMP is replies.
+fn assign_icmp_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
+    let sum_first_samples = |vector| -> f32 {
+        let firsts = rows.iter().filter(|it| it.vector == vector && !it.is_icmp_fragment());
+        firsts.map(|row| row.samples).sum()
+    };
+    if sum_first_samples(Vector::IcmpReply) > sum_first_samples(Vector::Icmp) {
+        for row in rows.iter_mut().filter(|row| row.is_icmp_fragment()) {
+            (row.vector, row.purpose) = (Vector::Fragment, Purpose::Amplified);
         }
     }
 }

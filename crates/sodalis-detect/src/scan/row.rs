@@ -15,6 +15,7 @@ pub const COUNT_SCALE: u64 = 60;
 const MAX_DISTINCT_COUNT: usize = 16;
 
 const PROTOCOL_CODE_MASK: u8 = 0x03;
+const HAS_SEVERAL_PACKETS: u8 = 0x04;
 const FOLDED_TARGETS_SHIFT: u32 = 3;
 /// As a count of folded targets, it means that they are enough for a scan.
 pub const ENOUGH_FOLDED_TARGETS: u8 = u8::MAX >> FOLDED_TARGETS_SHIFT;
@@ -30,7 +31,7 @@ pub struct Row<F: AddressFamily> {
     pub count: u32,
     pub estimated_packets: u32,
     pub port: u16,
-    /// The observation's protocol code and the count of folded targets.
+    /// The observation's protocol code, [`HAS_SEVERAL_PACKETS`] and the count of folded targets.
     flags: u8,
     /// Saved windows have this byte.
     padding: u8,
@@ -40,7 +41,8 @@ impl<F: AddressFamily> Row<F> {
     #[inline(always)]
     pub fn from_probe(probe: &FamilyObservation<F>) -> Self {
         let packets = probe.sampled_packets.saturating_mul(probe.sampling_interval);
-        let flags = probe.protocol_code & PROTOCOL_CODE_MASK;
+        let flags = (probe.protocol_code & PROTOCOL_CODE_MASK)
+            | (u8::from(probe.sampled_packets > 1) * HAS_SEVERAL_PACKETS);
         Self { flags, ..Self::from_syn(probe.host, probe.destination, probe.port, packets) }
     }
 
@@ -77,7 +79,13 @@ impl<F: AddressFamily> Row<F> {
     }
 
     pub fn set_folded_targets(&mut self, count: u8) {
-        self.flags = self.flags & PROTOCOL_CODE_MASK | count << FOLDED_TARGETS_SHIFT;
+        self.flags =
+            self.flags & (PROTOCOL_CODE_MASK | HAS_SEVERAL_PACKETS) | count << FOLDED_TARGETS_SHIFT;
+    }
+
+    /// Returns whether none of its records has more than one sampled packet.
+    pub fn is_single_packet(&self) -> bool {
+        self.flags & HAS_SEVERAL_PACKETS == 0
     }
 
     pub fn has_port(&self) -> bool {
@@ -85,6 +93,7 @@ impl<F: AddressFamily> Row<F> {
     }
 
     pub fn add_counts(&mut self, other: &Self) {
+        self.flags |= other.flags & HAS_SEVERAL_PACKETS;
         self.count = self.count.saturating_add(other.count);
         self.estimated_packets = self.estimated_packets.saturating_add(other.estimated_packets);
     }

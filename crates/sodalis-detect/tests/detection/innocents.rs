@@ -1,5 +1,8 @@
 //! Innocent sources that the plain rules list and the default ones do not.
 
+mod misread_records;
+mod spoofed_shapes;
+
 use std::net::{IpAddr, Ipv4Addr};
 
 use rand::{Rng, SeedableRng};

@@ -219,12 +219,14 @@ fn read_integers(run: &RecordRun, records: &mut [FlowRecord]) {
 pub(super) const DIRECTIONS: [Direction; 2] = [Direction::Ingress, Direction::Egress];
 
 fn read_icmp_types(run: &RecordRun, records: &mut [FlowRecord]) {
-    // A combined type and code of 0 may mean that the exporter uses the destination port instead.
+    // A combined type and code of 0 may mean that the exporter uses the destination port, if it has one.
     // NetFlow v9 has only the IPv4 element, and uses it for both families.
     for field in [Field::IcmpTypeCode, Field::Icmpv6TypeCode] {
         run.copy_integers(field, records, |record, type_code| {
             if type_code != 0 && record.is_icmp() {
                 record.icmp_type = Some((type_code >> 8) as u8);
+            } else if record.protocol == Some(protocol::ICMP) && record.dst_port.is_none() {
+                record.icmp_type.get_or_insert(0);
             }
         });
     }

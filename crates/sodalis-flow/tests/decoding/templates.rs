@@ -34,7 +34,9 @@ fn interfaces_direction_and_wide_flags_are_read() {
 
 #[test]
 fn icmp_type_is_found_in_every_encoding_and_is_no_port() {
-    let cases: [(&[Field], u8); 6] = [
+    let cases: [(&[Field], u8); 8] = [
+        (&[(4, 1, 1), (32, 2, 0)], 0),
+        (&[(4, 1, 1), (32, 2, 0x0800), (139, 2, 0)], 8),
         (&[(4, 1, 1), (7, 2, 0), (11, 2, 0x0800)], 8),
         (&[(4, 1, 1), (11, 2, 0x0800), (32, 2, 0)], 8),
         (&[(4, 1, 1), (11, 2, 0), (32, 2, 0x0303)], 3),

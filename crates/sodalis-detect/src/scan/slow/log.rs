@@ -11,7 +11,6 @@ use sodalis_protocol::Epoch;
 use crate::address::AddressFamily;
 use crate::scan::row::{COUNT_SCALE, Row};
 use crate::scan::targets::Target;
-use crate::scan::unused_space::service_scan::is_single_packet;
 
 const IS_SINGLE_PACKET: u64 = 1 << Target::BITS;
 const IS_UNSAMPLED: u64 = IS_SINGLE_PACKET << 1;
@@ -31,7 +30,7 @@ impl<F: AddressFamily> Entry<F> {
     /// Returns the entry of `rows`, which have one host and target.
     pub fn from_rows(rows: &[Row<F>]) -> Self {
         let probe_count: u64 = rows.iter().map(|row| u64::from(row.count) / COUNT_SCALE).sum();
-        let is_single = probe_count == 1 && is_single_packet(&rows[0]);
+        let is_single = probe_count == 1 && rows[0].is_single_packet();
         let bits = probe_count.min(u64::MAX >> PROBE_COUNT_SHIFT) << PROBE_COUNT_SHIFT
             | if is_single { IS_SINGLE_PACKET } else { 0 }
             | if is_single && rows[0].estimated_packets == 1 { IS_UNSAMPLED } else { 0 };

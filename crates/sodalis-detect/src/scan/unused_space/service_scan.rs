@@ -6,14 +6,7 @@
 use super::window::Entry;
 use crate::address::AddressFamily;
 use crate::count::classify::is_service_port;
-use crate::scan::row::Row;
 use crate::scan::targets::Target;
-
-/// Returns whether the probe `row` may be a single packet. An unsampled connection attempt has up to about
-/// 15 packets, and a higher estimate comes from the sampling interval.
-pub fn is_single_packet<F: AddressFamily>(row: &Row<F>) -> bool {
-    !(2..16).contains(&{ row.estimated_packets })
-}
 
 /// Returns whether `port` is a service port on which no ordinary client tries several stale addresses.
 pub fn is_rarely_dialed_service(protocol: u8, port: u16) -> bool {

@@ -10,7 +10,7 @@ use crate::scan::targets::{Target, TargetSet};
 use crate::scan::unused_space::recurrence::{
     HostProbes, MIN_RETAINED_PROVISIONAL_COUNT, ZoneNoise, get_unexpired_entries,
 };
-use crate::scan::unused_space::service_scan::{is_service_scan, is_single_packet};
+use crate::scan::unused_space::service_scan::is_service_scan;
 use crate::scan::unused_space::window::{Entry, Window};
 use crate::settings::Rules;
 
@@ -142,7 +142,7 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
                 let entry =
                     Entry::new(rows[0].host, self.epoch, Target::from_row(&rows[0]), probe_count);
                 self.new_entries.push(
-                    entry.with_provisional(true).with_single_packet(is_single_packet(&rows[0])),
+                    entry.with_provisional(true).with_single_packet(rows[0].is_single_packet()),
                 );
                 window_tallies.extend(self.copy_inactive_host(tally.host, start));
             }
@@ -179,7 +179,7 @@ impl<'a, F: AddressFamily> WindowUpdate<'a, F> {
     /// targets in `self.targets`.
     #[inline]
     fn add_rows(&mut self, rows: &[Row<F>], probe_count: u64) {
-        let has_single_packets = rows.iter().all(is_single_packet);
+        let has_single_packets = rows.iter().all(Row::is_single_packet);
         let create_entry = |target, count| {
             Entry::new(rows[0].host, self.epoch, target, count)
                 .with_single_packet(has_single_packets)

@@ -75,6 +75,13 @@ impl<F: AddressFamily> Candidate<F> {
         self.attempts.iter().filter(move |attempt| attempt.kind == kind)
     }
 
+    /// Returns the addresses that it has tried in the open epoch, unless some of them may have been evicted.
+    pub fn count_open_addresses(&self, window: TrailingWindow, rules: &Rules) -> Option<usize> {
+        let attempts = self.attempts.iter().filter(|it| { it.times.latest } == window.clock);
+        (attempts.clone().count() < CAPACITY_FACTOR * get_min_attempt_count(rules))
+            .then(|| count_values(attempts.map(|it| it.row.destination)).distinct)
+    }
+
     /// Returns the targets of `host` that are not in use, and that only `syns` has.
     pub fn count_isolated_targets(
         &self,

@@ -34,7 +34,7 @@ use crate::count::counter::Unaligned;
 use crate::flood::alerts::SpoofedFloods;
 use crate::report::output::Output;
 use crate::scan::host_filter::HostFilter;
-use crate::scan::noise::get_zone;
+use crate::scan::noise::{Depth, get_zone};
 use crate::scan::row::{COUNT_SCALE, Row};
 use crate::scan::unused_space::table::{Detail, Table};
 use crate::scan::voter::Voter;
@@ -46,7 +46,7 @@ pub use changes::UsedSpaceChanges;
 use connections::{Arrival, AttemptChange, Connections};
 use early_hosts::EarlyHosts;
 use isolated_syns::IsolatedSyns;
-use spoofed_range::compute_attempt_floor;
+use spoofed_range::{RangeFloors, compute_attempt_floor, has_even_scans};
 use sweeps::Sweeps;
 use target_sample::TargetSample;
 pub use version2::UsedSpaceV2;
@@ -515,6 +515,14 @@ impl<F: AddressFamily> UsedSpace<F> {
             count_attempts(host) >= floor
         });
         let mut table = mem::take(&mut self.evicted_rows);
+        let mut floors = RangeFloors::new(|host| self.count_attempts(host, window));
+        let count_addresses =
+            |host| self.candidates.get(&host)?.count_open_addresses(window, rules);
+        let mut depths = HashMap::from_iter(hosts.iter().map(|&host| {
+            let depth = floors.find_depth::<F>(host);
+            let is_real = depth == Depth::Host || has_even_scans(host, count_addresses);
+            (host, if is_real { Depth::Host } else { depth })
+        }));
         table.retain_rows(|row| {
             hosts.binary_search(&row.get_host()).is_ok() && !is_spoofed_row(row, spoofed)
         });
@@ -524,10 +532,17 @@ impl<F: AddressFamily> UsedSpace<F> {
             }
         }
         let min_sweep_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
-        self.sweeps.list_scan_rows(min_sweep_count).for_each(|row| table.add_row(row));
+        for (key, depth) in self.sweeps.list_scans(min_sweep_count) {
+            depths.entry(key.0.into()).and_modify(|it| *it = depth.max(*it)).or_insert(depth);
+            self.sweeps.list_rows(key).for_each(|row| table.add_row(row));
+        }
+        table.retain_rows(|row| depths[&row.get_host()] > Depth::Noise);
         table.sort_rows();
         let mut voter = Voter::new(COUNT_SCALE, 0);
-        table.visit_blocks(|rows, tallies| voter.add_block(tallies, rows, output, |_| true));
+        table.visit_blocks(|rows, tallies| {
+            tallies.iter_mut().for_each(|tally| tally.depth = depths[&tally.host]);
+            voter.add_block(tallies, rows, output, |_| true);
+        });
         output.add_votes(&voter.finish_votes());
         output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail)
             || self.connections.lacks_evicted_connections(self.clock, rules);

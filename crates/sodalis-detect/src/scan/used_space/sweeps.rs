@@ -5,8 +5,10 @@
 
 use foldhash::HashMap;
 
+use super::spoofed_range::RangeFloors;
 use crate::address::AddressFamily;
 use crate::count::connection_records::{Endpoints, FamilyEndpoints};
+use crate::scan::noise::Depth;
 use crate::scan::row::Row;
 
 type Target<F> = (<F as AddressFamily>::Address, u16);
@@ -51,14 +53,28 @@ impl<F: AddressFamily> Sweeps<F> {
         true
     }
 
-    /// Returns a row for each target of the source ports that have `min_target_count`.
-    pub fn list_scan_rows(&self, min_target_count: usize) -> impl Iterator<Item = Row<F>> {
-        let scans =
-            self.other_targets.iter().filter(move |(_, it)| it.len() + 1 >= min_target_count);
-        scans.flat_map(|(key, targets)| {
-            let targets = targets.iter().chain(self.first_targets.get(key));
-            targets.map(|&(destination, port)| Row::from_syn(key.0, destination, port, 1))
-        })
+    /// Returns the hosts and source ports that have `min_target_count` targets, each with the longest prefix to which
+    /// those are attributed.
+    pub fn list_scans(&self, min_target_count: usize) -> Vec<((F::Host, u16), Depth)> {
+        let scans = self.other_targets.iter().filter(|(_, it)| it.len() + 1 >= min_target_count);
+        let mut keys = Vec::from_iter(scans.map(|(&key, _)| key));
+        keys.sort_unstable_by_key(|&(host, source_port)| (source_port, host));
+        let mut depths = Vec::new();
+        for keys in keys.chunk_by(|a, b| a.1 == b.1) {
+            let mut floors = RangeFloors::new(|host| {
+                let key = F::Host::try_from(host).ok().map(|host| (host, keys[0].1));
+                key.and_then(|key| self.other_targets.get(&key)).map_or(0, |it| it.len() + 1)
+            });
+            depths.extend(keys.iter().map(|&key| (key, floors.find_depth::<F>(key.0.into()))));
+        }
+        depths
+    }
+
+    /// Returns a row for each target of the host and source port in `key`.
+    pub fn list_rows(&self, key: (F::Host, u16)) -> impl Iterator<Item = Row<F>> {
+        let targets = self.other_targets.get(&key).into_iter().flatten();
+        let targets = targets.chain(self.first_targets.get(&key));
+        targets.map(move |&(destination, port)| Row::from_syn(key.0, destination, port, 1))
     }
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {

@@ -1,0 +1,196 @@
+//! Randomly spoofed floods of every protocol, choice of ports and record size.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+
+use rand::{Rng, SeedableRng};
+use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::ICMP;
+use sodalis_sketch::Prefix;
+
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+type CreatePacket = fn(IpAddr, &mut SeededRng) -> FlowRecord;
+
+fn get_victim(source: IpAddr) -> IpAddr {
+    get_used_address(source, 1, 10)
+}
+
+fn create_ping(source: IpAddr, _: &mut SeededRng) -> FlowRecord {
+    let syn = create_syn(source, get_victim(source), 0);
+    FlowRecord { protocol: Some(ICMP), icmp_type: Some(8), tcp_flags: None, ..syn }
+}
+
+const FIXED_PORT_FLOODS: [(&str, CreatePacket); 4] = [
+    ("ping", create_ping),
+    ("DNS", |source, _| create_udp(source, get_victim(source), (53, 80), 1, 1400)),
+    ("SYN", |source, _| create_syn(source, get_victim(source), 80)),
+    ("fragments", |source, _| create_udp(source, get_victim(source), (0, 0), 1, 1400)),
+];
+
+const SCAN_LIKE_FLOODS: [(&str, CreatePacket); 4] = [
+    ("SYNs to random ports", |source, rng| create_syn(source, get_victim(source), rng.random())),
+    ("SYNs to random addresses", |source, rng| {
+        create_syn(source, get_used_address(source, rng.random_range(0..64), rng.random()), 80)
+    }),
+    ("pings to random addresses", |source, rng| FlowRecord {
+        dst_addr: get_used_address(source, rng.random_range(0..64), rng.random()),
+        ..create_ping(source, rng)
+    }),
+    ("ACKs to random service ports", |source, rng| FlowRecord {
+        tcp_flags: Some(ACK),
+        ..create_syn(source, get_victim(source), rng.random_range(1..1024))
+    }),
+];
+
+/// Returns the prefixes for which three members vote in one epoch, if each gets the records of `draw_epoch`.
+fn list_released_prefixes(
+    epoch_count: u32,
+    draw_epoch: impl Fn(&mut SeededRng) -> Vec<FlowRecord>,
+) -> BTreeSet<Prefix> {
+    let mut vote_counts = BTreeMap::<_, u32>::new();
+    for seed in 0..3 {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(seed));
+        for epoch_index in 0..epoch_count {
+            for prefix in list_votes(&run_records(&mut member, draw_epoch(&mut rng))) {
+                *vote_counts.entry((prefix, epoch_index)).or_default() += 1;
+            }
+        }
+    }
+    vote_counts.into_iter().filter(|&(_, count)| count == 3).map(|(key, _)| key.0).collect()
+}
+
+fn count_hosts(prefixes: &BTreeSet<Prefix>) -> usize {
+    prefixes.iter().filter(|prefix| prefix.level.is_host()).count()
+}
+
+/// Returns one record for each address of `range` that `draw_count` draws of `burst_length` samples hit.
+fn draw_flows(
+    create_packet: CreatePacket,
+    range: &str,
+    draw_count: u32,
+    burst_length: u64,
+    rng: &mut SeededRng,
+) -> Vec<FlowRecord> {
+    let (range, mut draw_millis) = (parse_prefix(range), BTreeMap::<_, Vec<u32>>::new());
+    for _ in 0..draw_count {
+        draw_millis.entry(draw_address(range, rng)).or_default().push(rng.random_range(0..10_000));
+    }
+    let create_flow = |(source, millis): (IpAddr, Vec<u32>)| {
+        let (packet, packets) = (create_packet(source, rng), burst_length * millis.len() as u64);
+        FlowRecord {
+            packets: Some(packets),
+            bytes: packet.bytes.map(|bytes| bytes * packets),
+            duration_millis: millis.iter().max().zip(millis.iter().min()).map(|(a, b)| a - b),
+            ..packet
+        }
+    };
+    draw_millis.into_iter().map(create_flow).collect()
+}
+
+#[test]
+fn spoofed_flood_with_fixed_ports_lists_no_host() {
+    let mut failures = Vec::new();
+    for (name, create_packet) in FIXED_PORT_FLOODS {
+        for prefix_length in [17, 20, 22, 24, 27] {
+            for draws_per_host in [0.5, 2.0, 5.0, 9.0, 30.0, 400.0] {
+                let range = format!("45.16.0.0/{prefix_length}");
+                let draw_count = (draws_per_host * f64::from(1 << (32 - prefix_length))) as u32;
+                if draw_count > 200_000 {
+                    continue;
+                }
+                let released = list_released_prefixes(3, |rng| {
+                    draw_flows(create_packet, &range, draw_count, 1, rng)
+                });
+                if count_hosts(&released) > 0 || (prefix_length < 22 && !released.is_empty()) {
+                    failures.push((name, range, draws_per_host, released.len()));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn spoofed_flood_that_repeats_each_address_lists_no_host() {
+    let mut failures = Vec::new();
+    for (name, create_packet) in &FIXED_PORT_FLOODS[..2] {
+        for burst_length in [3, 10, 100] {
+            for (range, draw_count) in [16, 20, 23].into_iter().flat_map(|length| {
+                let host_count = 1 << (32 - length);
+                [host_count / 8, host_count, 3 * host_count, 20 * host_count]
+                    .map(|count| (format!("45.16.0.0/{length}"), count))
+            }) {
+                if draw_count > 100_000 {
+                    continue;
+                }
+                let released = list_released_prefixes(7, |rng| {
+                    draw_flows(*create_packet, &range, draw_count, burst_length, rng)
+                });
+                if count_hosts(&released) > 0 {
+                    failures.push((*name, range, draw_count, burst_length, count_hosts(&released)));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn real_flooder_within_a_flood_with_fixed_ports_is_listed() {
+    let flooder = parse_address("45.16.3.3");
+    let released = list_released_prefixes(1, |rng| {
+        let flow = FlowRecord { packets: Some(200), ..create_ping(flooder, rng) };
+        [draw_flows(create_ping, "45.16.0.0/20", 60_000, 1, rng), vec![flow]].concat()
+    });
+    assert_eq!(released, Prefix::list_containing(flooder).collect());
+}
+
+#[test]
+fn spoofed_flood_with_random_targets_lists_no_scanner() {
+    let mut failures = Vec::new();
+    for (name, create_packet) in SCAN_LIKE_FLOODS {
+        for (range, host_count) in [
+            ("45.16.0.0/27", 32),
+            ("45.16.0.0/24", 256),
+            ("45.16.0.0/22", 1024),
+            ("45.16.8.0/21", 2048),
+            ("2a00:1::/56", 256),
+        ] {
+            for (packets_per_host, epoch_count) in [(1, 24), (6, 6), (55, 2)] {
+                let released = list_released_prefixes(epoch_count, |rng| {
+                    let draw_packet = |_| FlowRecord {
+                        sampling_interval: NonZeroU32::new(1),
+                        bytes: Some(if range.contains(':') { 60 } else { 40 }),
+                        ..create_packet(draw_address(parse_prefix(range), rng), rng)
+                    };
+                    (0..packets_per_host * host_count).map(draw_packet).collect()
+                });
+                if count_hosts(&released) > 0 || (host_count >= 2048 && !released.is_empty()) {
+                    failures.push((name, range, packets_per_host, released.len()));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn scanners_that_fill_a_range_like_random_addresses_get_only_a_vote_for_their_source() {
+    let create_scans = |host_count: u8| {
+        let scan = |host| {
+            (0..18 + host % 5).map(move |index| FlowRecord {
+                sampling_interval: None,
+                ..create_syn([45, 16, 7, host].into(), [198, 18, index, host].into(), 23)
+            })
+        };
+        Vec::from_iter((0..host_count).flat_map(scan))
+    };
+    for (host_count, expected_count) in [(24, 24), (32, 0)] {
+        let report = run_records(&mut create_idle_member(), create_scans(host_count));
+        assert_eq!(list_sources(&report), ["45.16.7.0/24"]);
+        assert_eq!(list_hosts(&report).len(), expected_count);
+    }
+}
