@@ -233,17 +233,24 @@ impl Detector {
         ipv4.add_slow_votes(epoch, rules, &mut output);
         ipv6.add_slow_votes(epoch, rules, &mut output);
 
-        let Output { report, mut evidence, .. } = output;
+        let Output { report, mut evidence, expired_record_count, .. } = output;
         evidence.scan_sensitivity =
             self.sensitivity.close_epoch(epoch, ipv4.min_sampling_interval.take(), rules);
         retain_heaviest_sources(&mut evidence.sources);
-        evidence.warnings =
-            list_warnings(mem::take(&mut self.anomalies), dropped_entry_count as u64);
+        evidence.warnings = list_warnings(
+            mem::take(&mut self.anomalies),
+            dropped_entry_count as u64,
+            expired_record_count,
+        );
         EpochReport { report, evidence, has_warm_up }
     }
 }
 
-fn list_warnings(anomalies: Anomalies, dropped_entry_count: u64) -> Vec<Warning> {
+fn list_warnings(
+    anomalies: Anomalies,
+    dropped_entry_count: u64,
+    expired_record_count: u64,
+) -> Vec<Warning> {
     let Anomalies { unused_source_count, unused_source, missing_flags_count } = anomalies;
     let warnings = [
         unused_source.map(|source| Warning::UnusedSpaceOriginatesTraffic {
@@ -253,6 +260,8 @@ fn list_warnings(anomalies: Anomalies, dropped_entry_count: u64) -> Vec<Warning>
         (missing_flags_count > 0)
             .then_some(Warning::MissingTcpFlags { record_count: missing_flags_count }),
         (dropped_entry_count > 0).then_some(Warning::MemoryLimitReached { dropped_entry_count }),
+        (expired_record_count > 0)
+            .then_some(Warning::RecordsTooOld { record_count: expired_record_count }),
     ];
     warnings.into_iter().flatten().collect()
 }

@@ -21,7 +21,9 @@ pub use count::classify::{get_service, is_omittable};
 pub use count::counter::{Counter, Counts};
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};
 pub use flood::classify::get_amplification_vector;
-pub use report::evidence::{Evidence, FloodedDestination, NoiseFloor, SourceEvidence, Warning};
+pub use report::evidence::{
+    Evidence, FloodTotals, FloodedDestination, NoiseFloor, SourceEvidence, Warning,
+};
 pub use report::sensitivity::ScanSensitivity;
 pub use saved_window::{EpochLengthMismatch, SavedWindow};
 pub use scan::used_space::MIN_USED_SPACE_TARGETS;

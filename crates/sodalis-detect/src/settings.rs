@@ -1,5 +1,7 @@
 //! A member's own settings, and the rules that follow from them and the consortium's.
 
+use std::collections::BTreeSet;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::config::deserialize_prefixes;
@@ -11,7 +13,7 @@ use crate::flood::traffic_key::Destination;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
 /// Older packets count towards no flood. It allows for an active timeout of 120 s and an export delay.
-const MAX_PACKET_AGE_SECONDS: u32 = 160;
+pub(crate) const MAX_PACKET_AGE_SECONDS: u32 = 160;
 /// The first epoch with records may be incomplete, and the second is the first whole one.
 pub(crate) const MIN_WARM_UP_EPOCHS: u32 = 2;
 /// The shortest warm-up for the kinds of traffic of which legitimate senders have much.
@@ -57,6 +59,19 @@ impl Default for MemberPolicy {
             memory_limit_mib: 2048,
             overrides: Vec::new(),
         }
+    }
+}
+
+impl MemberPolicy {
+    /// Returns whether its votes depend on records that the detector did not keep under `earlier`.
+    pub fn needs_discarded_records(&self, earlier: &Self, consortium: &DetectionSettings) -> bool {
+        let [new, old] = [self, earlier].map(|policy| Rules::new(consortium, policy, 1));
+        let allowlist = BTreeSet::from_iter(IpNet::aggregate(&new.allowlist));
+        let is_covered = |entry: &IpNet| {
+            std::iter::successors(Some(entry.trunc()), IpNet::supernet)
+                .any(|it| allowlist.contains(&it))
+        };
+        new.scan_min_probes > old.scan_min_probes || !old.allowlist.iter().all(is_covered)
     }
 }
 

@@ -15,6 +15,7 @@ use crate::durations::DurationTable;
 use crate::exporter::{Arrival, Exporter, RecordTables};
 use crate::health::SkipReason;
 use crate::identity::{ExporterId, IdentityTable, StreamKey};
+use crate::record_times::ClockOffsets;
 use crate::selection::Selection;
 use crate::sequence::{Order, SequenceTable};
 use crate::shared_flows::SharedFlowTable;
@@ -108,6 +109,7 @@ impl Decoder {
             tables: RecordTables {
                 durations: DurationTable::new(),
                 meters: MeterTable::new(),
+                clock_offsets: ClockOffsets::new(),
                 shared_flows: SharedFlowTable::new(),
                 outbound_records: Vec::new(),
             },
@@ -224,7 +226,8 @@ impl Decoder {
 
         let mut stream_key = StreamKey::from_datagram(source, datagram);
         stream_key.port = port;
-        self.last_exporter_id = self.identities.identify_stream(stream_key, arrival_unix_millis);
+        self.last_exporter_id =
+            self.identities.identify_stream(stream_key, datagram, arrival_unix_millis);
 
         let first_index = records.len();
         let address_space = self.address_space.as_ref();
@@ -273,6 +276,7 @@ impl Decoder {
         let export_unix_millis = (export_seconds.filter(|&seconds| seconds != 0))
             .map_or(arrival_unix_millis, |seconds| u64::from(seconds) * 1000);
         let arrival = Arrival {
+            exporter_id: self.last_exporter_id,
             port,
             unix_millis: arrival_unix_millis,
             export_unix_millis,
@@ -329,8 +333,13 @@ impl Decoder {
                 records.push(record);
                 let unix_millis = record.end_unix_millis;
                 let export_unix_millis = received_unix_millis.unwrap_or(unix_millis);
-                let arrival =
-                    Arrival { port: 0, unix_millis, export_unix_millis, is_in_file: true };
+                let arrival = Arrival {
+                    exporter_id: address.into(),
+                    port: 0,
+                    unix_millis,
+                    export_unix_millis,
+                    is_in_file: true,
+                };
                 let (index, space) = (records.len() - 1, self.address_space.as_ref());
                 exporter.admit_records(records, index, arrival, &mut self.tables, space);
                 if let Some(details) = &mut self.batch_details {

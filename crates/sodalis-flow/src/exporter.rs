@@ -9,10 +9,12 @@ use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
-use crate::record_times::{complete_times, compute_age_millis, replace_implausible_end};
+use crate::record_times::{
+    ClockOffsets, complete_times, compute_age_millis, replace_implausible_end,
+};
 use crate::selection::SelectionState;
 use crate::shared_flows::SharedFlowTable;
-use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterSettings, FlowRecord};
+use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterId, ExporterSettings, FlowRecord};
 
 /// The highest default of a known device, that of Arista's sFlow agent.
 pub(crate) const MAX_PLAUSIBLE_INTERVAL: u32 = 1 << 20;
@@ -26,6 +28,7 @@ const INSPECTION_INTERVAL: u64 = 31;
 /// From where and when records arrived.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
+    pub exporter_id: ExporterId,
     pub port: u16,
     pub unix_millis: u64,
     /// By the exporter's clock, if the export states it.
@@ -38,6 +41,7 @@ pub(crate) struct Arrival {
 pub(crate) struct RecordTables {
     pub durations: DurationTable,
     pub meters: MeterTable,
+    pub clock_offsets: ClockOffsets,
     pub shared_flows: SharedFlowTable,
     /// See [`crate::OmittedRecords::outbound_records`].
     pub outbound_records: Vec<FlowRecord>,
@@ -141,6 +145,8 @@ impl Exporter {
             records.extract_if(first_index.., |new| !self.validate_record(new)).for_each(drop);
         }
         if self.allows_inference {
+            self.health.counters.records_with_implausible_time +=
+                tables.clock_offsets.correct_ends(&mut records[first_index..], arrival);
             for record in &mut records[first_index..] {
                 self.health.counters.records_with_implausible_time += u64::from(
                     replace_implausible_end(record, arrival)

@@ -1,7 +1,9 @@
 //! Gives each record the age and the duration that tell when its packets flowed.
 
+use crate::bounded_map::BoundedMap;
+use crate::datagram::MAX_EXPORTERS;
 use crate::exporter::Arrival;
-use crate::{ExporterSettings, FlowRecord};
+use crate::{ExporterId, ExporterSettings, FlowRecord};
 
 /// The start of the year 2000. An earlier time is an uptime, or from a clock that was never set.
 const MIN_PLAUSIBLE_UNIX_MILLIS: u64 = 946_684_800_000;
@@ -10,6 +12,59 @@ const MAX_END_LEAD_MILLIS: u64 = 24 * 60 * 60_000;
 /// No usual timeout delays a record for longer. A higher age means that the flow times and the header use
 /// different clocks or time zones, and would hide every flood.
 const MAX_AGE_MILLIS: u64 = 25 * 60_000;
+
+/// If all records of an exporter are older than this, its flow times lag behind its header's clock. Usual
+/// inactive timeouts are at most 60 s.
+const MAX_LOWEST_AGE_MILLIS: u32 = 90_000;
+/// An exporter sends each kind of record at least once in this time.
+const AGE_PERIOD_MILLIS: u64 = 65_000;
+/// A higher change of the header's time against the arrival time is a step of the exporter's clock.
+const MIN_CLOCK_STEP_MILLIS: i64 = 30_000;
+
+/// The lowest ages among the recent records of one exporter.
+struct LowestAges {
+    /// Of the previous and of the current period.
+    millis: [u32; 2],
+    period_start_millis: u64,
+    /// The time in the latest header, less its arrival time.
+    skew_millis: i64,
+}
+
+/// Finds the exporters whose flow times lag behind the time in their headers. That happens when a router's
+/// clock is set after its start, and its records have uptimes.
+pub(crate) struct ClockOffsets(BoundedMap<ExporterId, LowestAges>);
+
+impl ClockOffsets {
+    pub fn new() -> Self {
+        Self(BoundedMap::new(MAX_EXPORTERS))
+    }
+
+    /// Moves the end times of the `records` of one datagram forward by their exporter's lag, which keeps
+    /// their rates and their order. Returns the number of moved records.
+    pub fn correct_ends(&mut self, records: &mut [FlowRecord], arrival: Arrival) -> u64 {
+        let get_age = |record: &FlowRecord| {
+            compute_age_millis(record, arrival).filter(|_| !record.lacks_times)
+        };
+        let lowest_millis = records.iter().filter_map(get_age).min();
+        let Some(lowest_millis) = lowest_millis.filter(|_| !arrival.is_in_file) else { return 0 };
+        let skew_millis = arrival.export_unix_millis.wrapping_sub(arrival.unix_millis) as i64;
+        let period_start_millis = arrival.unix_millis;
+        let create_ages = || LowestAges { millis: [u32::MAX; 2], period_start_millis, skew_millis };
+        let ages = self.0.get_or_insert_with(arrival.exporter_id, create_ages);
+        if skew_millis.saturating_sub(ages.skew_millis) >= MIN_CLOCK_STEP_MILLIS {
+            *ages = create_ages();
+        } else if period_start_millis.abs_diff(ages.period_start_millis) >= AGE_PERIOD_MILLIS {
+            *ages = LowestAges { millis: [ages.millis[1], u32::MAX], ..create_ages() };
+        }
+        (ages.millis[1], ages.skew_millis) = (ages.millis[1].min(lowest_millis), skew_millis);
+        let offset_millis = ages.millis[0].min(ages.millis[1]);
+        if offset_millis <= MAX_LOWEST_AGE_MILLIS {
+            return 0;
+        }
+        let late_records = records.iter_mut().filter(|record| get_age(record).is_some());
+        late_records.map(|record| record.end_unix_millis += u64::from(offset_millis)).count() as u64
+    }
+}
 
 /// Returns the time from the end of `record` to its export, unless that is implausible.
 #[inline(always)]

@@ -44,6 +44,13 @@ pub(crate) fn read_sub_agent_id(datagram: &[u8]) -> Option<u32> {
     cursor.read_u32()
 }
 
+pub(crate) fn read_sequence_number(datagram: &[u8]) -> Option<u32> {
+    let mut cursor = Cursor(datagram);
+    read_version_and_agent(&mut cursor)?;
+    let _sub_agent_id = cursor.read_u32()?;
+    cursor.read_u32()
+}
+
 fn read_version_and_agent(cursor: &mut Cursor) -> Option<Option<IpAddr>> {
     let _version = cursor.read_u32()?;
     match cursor.read_u32()? {

@@ -284,7 +284,8 @@ impl Intake {
         }
     }
 
-    /// Replaces the member's address space, thresholds and allowlist, from the open epoch on.
+    /// Replaces the member's address space, thresholds and allowlist, from the open epoch on. A rule that
+    /// needs discarded records starts a window gap.
     pub fn update_member(&self, updated: MemberSettings) -> Result<(), SettingsError> {
         updated.validate_own_fields()?;
         let mut assignment = self.shared.assignment.lock();
@@ -296,6 +297,16 @@ impl Intake {
             *assignment = Arc::new(Assignment { version, address_space, unused_space, ..old });
         }
         drop(assignment);
+        let earlier = self.shared.member.borrow().detection.clone();
+        if updated.detection != earlier && self.shared.is_synchronized() {
+            let epoch = self.shared.get_current_epoch();
+            let consortium = self.shared.consortium.borrow().clone();
+            let detection = &consortium.get_configuration(epoch).detection;
+            if updated.detection.needs_discarded_records(&earlier, detection) {
+                let mut last_fault_epoch = self.shared.last_fault_epoch.lock();
+                *last_fault_epoch = epoch.max(*last_fault_epoch);
+            }
+        }
         self.shared.member.send_if_modified(|member| std::mem::replace(member, updated) != *member);
         Ok(())
     }

@@ -102,3 +102,32 @@ async fn lowered_sender_threshold_lists_no_ordinary_sender_in_a_flood() {
         assert_eq!(run_epoch(&gateway, epoch, &[]).await, expected, "epoch={epoch}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn own_rule_that_needs_discarded_records_is_a_window_gap() {
+    let create_settings = |scan_min_probes, allowlist: &[&str]| {
+        let allowlist = allowlist.iter().map(|entry| entry.parse().unwrap()).collect();
+        let detection = MemberPolicy { scan_min_probes, allowlist, ..MemberPolicy::default() };
+        sodalis_detect::MemberSettings { detection, ..get_member_settings() }
+    };
+    for (updated, is_gap) in [
+        (create_settings(Some(20), &["45.8.0.0/16"]), true),
+        (create_settings(Some(8), &["45.8.0.0/17"]), true),
+        (create_settings(Some(8), &[]), true),
+        (create_settings(None, &["45.8.0.0/17", "45.8.128.0/17", "45.9.1.1/32"]), false),
+    ] {
+        let (gateway, first_index) = (TestGateway::start_gateway(), 2 * WINDOW_EPOCHS);
+        gateway.intake.update_member(create_settings(Some(8), &["45.8.0.0/16"])).unwrap();
+        for index in 0..2 * first_index {
+            tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+            if index == first_index {
+                gateway.intake.update_member(updated.clone()).unwrap();
+            }
+            gateway.intake.advance_watermark(LISTENER, FIRST_EPOCH + index + 1);
+            let causes = gateway.list_loss_causes(FIRST_EPOCH + index).await;
+            let has_gap = is_gap && (first_index..first_index + WINDOW_EPOCHS).contains(&index);
+            let expected = Vec::from_iter(has_gap.then_some(LossCause::WindowGap));
+            assert!(index < first_index - 1 || causes == expected, "index={index}: {causes:?}");
+        }
+    }
+}

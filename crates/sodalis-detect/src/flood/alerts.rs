@@ -7,34 +7,39 @@ use foldhash::{HashMap, HashSet};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{FlagSet, Vector};
 
-use super::buckets::Buckets;
+use super::buckets::{Buckets, Volume, add_elements};
 use super::classify::Purpose;
 use super::destinations::{Destinations, Surge};
 use super::light_senders::LightSenders;
 use super::partition::EpochContext;
+use super::regions::{PrefixExcess, has_sudden_rise};
 use super::senders::Senders;
 use super::traffic_key::{Destination, TrafficKey};
 use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;
-use crate::report::evidence::{FloodedDestination, MAX_LIST_LENGTH};
+use crate::report::evidence::{FloodTotals, FloodedDestination, MAX_LIST_LENGTH};
 use crate::report::output::Output;
+use crate::settings::Rules;
 
-/// The prefixes and vectors whose whole excess reaches the threshold.
+/// The destinations and vectors whose whole excess reaches the threshold.
 #[derive(Default)]
 pub struct LargeSurges {
     /// Those that legitimate senders do not explain.
     pub flooded: HashSet<TrafficKey>,
     pub spoofed: SpoofedFloods,
+    /// For each region, the traffic of its legitimate senders, and of all that stand out from noise.
+    region_parts: HashMap<TrafficKey, [Buckets; 2]>,
 }
 
 impl LargeSurges {
+    /// Judges the prefixes. [`Self::judge_regions`] adds the regions.
     pub fn from_senders<F: AddressFamily>(
         partitions: &[Senders<F>],
         &EpochContext { surges, rules, .. }: &EpochContext<F>,
         destinations: &Destinations,
     ) -> Self {
         let is_large = |(key, surge): &(&TrafficKey, &Surge)| {
-            matches!((key.get_destination(), key.get_vector()), (Destination::Prefix(_), Some(_)))
+            ((key.is_whole_prefix() && key.get_vector().is_some()) || surges.covers_region(**key))
                 && surge.excess.get_fraction_of(surge.threshold) >= 1.0
         };
         // The traffic of legitimate senders, and of all that stand out from noise.
@@ -42,7 +47,9 @@ impl LargeSurges {
         let mut parts = HashMap::from_iter(large_keys.map(|key| (key, <[Buckets; 2]>::default())));
         for Senders { senders, rows, real_traffic, .. } in partitions {
             for (key, buckets) in real_traffic {
-                parts.entry(*key).and_modify(|[_, real]| real.merge_buckets(buckets));
+                for key in [*key, key.to_region::<F>()] {
+                    parts.entry(key).and_modify(|[_, real]| real.merge_buckets(buckets));
+                }
             }
             for sender in senders {
                 let is_usual = sender.growth > 0.0 && sender.growth <= MIN_GROWTH;
@@ -53,31 +60,65 @@ impl LargeSurges {
                         let is_connection =
                             row.purpose == Purpose::Segment && sender.mixed_samples > 0.0;
                         if !is_light && (is_usual || sender.carries_data || is_connection) {
-                            parts.entry(row.get_key()).and_modify(|[it, _]| row.add_to_buckets(it));
+                            for key in [row.get_key(), row.get_key().to_region::<F>()] {
+                                parts.entry(key).and_modify(|[it, _]| row.add_to_buckets(it));
+                            }
                         }
                     },
                 );
             }
         }
-        let mut large = Self::default();
+        let region_parts = parts.extract_if(|key, _| key.is_region()).collect();
+        let mut large = Self { region_parts, ..Self::default() };
         for (key, parts) in parts {
-            let Some(buckets) = destinations.get_buckets(key) else { continue };
-            let threshold = surges.by_key[&key].threshold;
-            let [is_flooded, is_spoofed] = std::array::from_fn(|index| {
-                let baseline = destinations.get_baseline(key.to_part(LightSenders::ALL[index]));
-                (buckets.find_peak_without(&parts[index]) - baseline).get_fraction_of(threshold)
-                    >= 1.0
-            });
-            large.flooded.extend(is_flooded.then_some(key));
-            // The light senders of a reflection vector are reflectors, whose addresses are real.
-            let is_direct = key.get_vector().is_some_and(|vector| !vector.is_reflection());
-            large.spoofed.0.extend((is_flooded && is_spoofed && is_direct).then_some(key));
+            large.judge_surge(key, &parts, surges.by_key[&key].threshold, destinations);
         }
         large
     }
+
+    /// Adds the regions that are flooded even without their `prefix_excess`.
+    pub fn judge_regions<F: AddressFamily>(
+        &mut self,
+        prefix_excess: &HashMap<TrafficKey, PrefixExcess>,
+        alerts: &Alerts,
+        &EpochContext { surges, rules, .. }: &EpochContext<F>,
+        destinations: &Destinations,
+    ) {
+        for (key, mut parts) in std::mem::take(&mut self.region_parts) {
+            let Some(buckets) = destinations.get_buckets(key) else { continue };
+            let (surge, excess) = (&surges.by_key[&key], prefix_excess[&key].compute_total());
+            let spread = buckets.find_peak_without(&excess) - (buckets.find_peak() - surge.excess);
+            if spread.get_fraction_of(surge.threshold) >= 1.0
+                && (alerts.0.contains_key(&key)
+                    || has_sudden_rise(buckets, &excess, surge, rules.bucket_count))
+            {
+                parts.iter_mut().for_each(|part| part.merge_buckets(&excess));
+                self.judge_surge(key, &parts, surge.threshold, destinations);
+            }
+        }
+    }
+
+    /// Records whether the traffic of `key` reaches `threshold` without each of its two `parts`.
+    fn judge_surge(
+        &mut self,
+        key: TrafficKey,
+        parts: &[Buckets; 2],
+        threshold: Volume,
+        destinations: &Destinations,
+    ) {
+        let Some(buckets) = destinations.get_buckets(key) else { return };
+        let [is_flooded, is_spoofed] = std::array::from_fn(|index| {
+            let baseline = destinations.get_baseline(key.to_part(LightSenders::ALL[index]));
+            (buckets.find_peak_without(&parts[index]) - baseline).get_fraction_of(threshold) >= 1.0
+        });
+        self.flooded.extend(is_flooded.then_some(key));
+        // The light senders of a reflection vector are reflectors, whose addresses are real.
+        let is_direct = key.get_vector().is_some_and(|vector| !vector.is_reflection());
+        self.spoofed.0.extend((is_flooded && is_spoofed && is_direct).then_some(key));
+    }
 }
 
-/// The prefixes and vectors that get a whole threshold from sources that look random.
+/// The destinations and vectors that get a whole threshold from sources that look random.
 #[derive(Clone, Default)]
 pub struct SpoofedFloods(HashSet<TrafficKey>);
 
@@ -85,6 +126,10 @@ impl SpoofedFloods {
     #[inline]
     pub fn contains_flood(&self, prefix: u64, vector: Vector) -> bool {
         self.0.contains(&TrafficKey::new(Destination::Prefix(prefix), Some(vector)))
+    }
+
+    pub fn contains_key(&self, key: TrafficKey) -> bool {
+        self.0.contains(&key)
     }
 
     pub fn get_vectors(&self) -> FlagSet<Vector> {
@@ -96,79 +141,118 @@ impl SpoofedFloods {
     }
 }
 
-struct Alert {
+pub struct Alert {
     epoch: Epoch,
     vector: Vector,
-    packets: f32,
-    bytes: u64,
+    rate: Volume,
+    /// The part of `rate` that flowed in `epoch` and in each one before it.
+    history: Vec<Volume>,
     is_spoofed: bool,
 }
 
-/// The latest alert for each prefix and vector. Like a vote, it is held for the flood window.
+impl Alert {
+    /// Returns the alert for a `surge` with `buckets`. Other alerts cover the `excluded` part of those.
+    pub fn new(
+        (epoch, vector, is_spoofed): (Epoch, Vector, bool),
+        surge: &Surge,
+        buckets: &Buckets,
+        excluded: &Buckets,
+    ) -> Self {
+        let peak = buckets.find_peak_without(excluded);
+        let mut excess = surge.excess - (buckets.find_peak() - peak);
+        // In a warm-up, the flood is still part of the baseline.
+        if let Some(packets) = surge.initial_packets {
+            excess = Volume { packets: excess.packets.max(packets), bytes: peak.bytes };
+        }
+        excess = excess.combine_with(Volume::ZERO, f32::max);
+        // The rate is published as a level, so it has the same noise as the threshold.
+        let noise = surge.threshold.packets * (1.0 - 1.0 / surge.noise_factor);
+        let rate = Volume { packets: (excess.packets - noise).max(excess.packets / 2.0), ..excess };
+        let compute_volume = |index| {
+            let shortfall = peak - (buckets.get_total(index) - excluded.get_total(index));
+            let get_fraction = |shortfall: f32, excess| match shortfall {
+                ..=0.0 => 1.0,
+                _ => f32::max(1.0 - shortfall / excess, 0.0),
+            };
+            shortfall.combine_with(excess, get_fraction).combine_with(rate, |a, b| a * b)
+        };
+        let history = (0..buckets.count_epochs()).map(compute_volume).collect();
+        Self { epoch, vector, rate, history, is_spoofed }
+    }
+}
+
+/// The latest alert for each destination and vector. Like a vote, it is held for the flood window.
 #[derive(Default)]
 pub struct Alerts(HashMap<TrafficKey, Alert>);
 
 impl Alerts {
-    /// Records that `surge` of `key` is a flood with `vector`.
-    pub fn add_alert(
-        &mut self,
-        key: TrafficKey,
-        vector: Vector,
-        surge: Surge,
-        spoofed: &SpoofedFloods,
-        destinations: &Destinations,
-        epoch: Epoch,
-    ) {
-        // The rate is published as a level, so it has the same noise as the threshold.
-        let noise = surge.threshold.packets * (1.0 - 1.0 / surge.noise_factor);
-        let excess = surge.excess.packets.max(surge.initial_packets.unwrap_or(0.0));
-        let packets = (excess - noise).max(excess / 2.0);
-        // In a warm-up, the flood is still part of the baseline.
-        let initial_buckets = surge.initial_packets.and(destinations.get_buckets(key));
-        let bytes = initial_buckets.map_or(surge.excess, Buckets::find_peak).bytes as u64;
-        let is_spoofed = spoofed.0.contains(&key);
-        self.0.insert(key, Alert { epoch, vector, packets, bytes, is_spoofed });
+    pub fn add_alert(&mut self, key: TrafficKey, alert: Alert) {
+        self.0.insert(key, alert);
     }
 
     pub fn retain_epochs(&mut self, is_retained: impl Fn(Epoch) -> bool) {
         self.0.retain(|_, alert| is_retained(alert.epoch));
     }
 
-    pub fn write_alerts<F: AddressFamily>(&self, epoch_seconds: u32, output: &mut Output) {
+    pub fn write_alerts<F: AddressFamily>(&self, epoch: Epoch, rules: &Rules, output: &mut Output) {
+        // The order of the sums must not depend on the hash table.
+        let mut alerts = Vec::from_iter(&self.0);
+        alerts.sort_unstable_by_key(|(key, _)| **key);
         let mut totals = HashMap::default();
-        for (key, alert) in &self.0 {
+        for (key, alert) in alerts {
             let prefix = key.get_destination().to_network::<F>();
-            let empty = Alert { packets: 0.0, bytes: 0, ..*alert };
-            let total = totals.entry((prefix, alert.vector)).or_insert(empty);
-            total.packets += alert.packets;
-            total.bytes = total.bytes.saturating_add(alert.bytes);
-            total.epoch = total.epoch.max(alert.epoch);
-            total.is_spoofed |= alert.is_spoofed;
+            let empty = (Volume::ZERO, alert.epoch, false);
+            let (rate, last_epoch, is_spoofed) =
+                totals.entry((prefix, alert.vector)).or_insert(empty);
+            *rate += alert.rate;
+            *last_epoch = alert.epoch.max(*last_epoch);
+            *is_spoofed |= alert.is_spoofed;
             if alert.is_spoofed {
                 output.report.activity.spoofed_floods.insert_flag(alert.vector);
             }
+            let mut history = vec![Volume::ZERO; epoch.0.wrapping_sub(alert.epoch.0) as usize];
+            history.extend(&alert.history);
+            add_elements(output.flood_histories.entry(alert.vector).or_default(), &history);
         }
-        let floods = &mut output.evidence.flooded_destinations;
-        floods.extend(totals.into_iter().map(|((prefix, vector), total)| FloodedDestination {
-            prefix,
-            vector,
-            packets_per_second: (total.packets / epoch_seconds as f32).ceil() as u64,
-            bits_per_second: total.bytes.saturating_mul(8) / u64::from(epoch_seconds),
-            spoofed: total.is_spoofed,
-            last_epoch: total.epoch,
-        }));
+        for ((prefix, vector), (rate, last_epoch, spoofed)) in totals {
+            let FloodTotals { packets_per_second, bits_per_second } =
+                find_peak_rates(&[rate], rules);
+            output.evidence.flooded_destinations.push(FloodedDestination {
+                prefix,
+                vector,
+                packets_per_second,
+                bits_per_second,
+                spoofed,
+                last_epoch,
+            });
+        }
     }
 }
 
-/// Adds the activity votes for the flooded destinations of both families, and cuts their list.
-pub fn add_flood_activity(Output { report, evidence, .. }: &mut Output) {
+fn find_peak_rates(volumes: &[Volume], rules: &Rules) -> FloodTotals {
+    let peak = volumes.iter().fold(Volume::ZERO, |peak, &it| peak.combine_with(it, f32::max));
+    FloodTotals {
+        packets_per_second: (peak.packets / rules.epoch_seconds as f32).ceil() as u64,
+        bits_per_second: (peak.bytes as u64).saturating_mul(8) / u64::from(rules.epoch_seconds),
+    }
+}
+
+/// Adds the activity votes for the flooded destinations of both families, and cuts their list. Alerts are held
+/// after their floods, so rates add up only within the epoch in which they flowed.
+pub fn add_flood_activity(
+    Output { report, evidence, flood_histories, .. }: &mut Output,
+    rules: &Rules,
+) {
     report.activity.reflection_ports.sort_unstable();
     report.activity.reflection_ports.dedup();
-    let floods = &mut evidence.flooded_destinations;
-    for flood in &*floods {
-        let rate = report.activity.flood_rates.entry(flood.vector).or_default();
-        *rate = rate.saturating_add(flood.packets_per_second);
+    let mut total_history = Vec::new();
+    for (&vector, history) in &*flood_histories {
+        let rate = find_peak_rates(history, rules).packets_per_second;
+        report.activity.flood_rates.insert(vector, rate);
+        add_elements(&mut total_history, history);
     }
+    evidence.flood_totals = find_peak_rates(&total_history, rules);
+    let floods = &mut evidence.flooded_destinations;
     let prefixes = BTreeSet::from_iter(floods.iter().map(|flood| flood.prefix));
     report.activity.flooded_destination_count = prefixes.len() as u64;
     floods.sort_by_key(|flood| (Reverse(flood.packets_per_second), flood.prefix, flood.vector));

@@ -113,6 +113,20 @@ impl Buckets {
         add_elements(&mut self.earlier, &other.earlier);
     }
 
+    /// Combines the volume of each epoch with that by which `other` exceeds `baseline` in it.
+    pub fn combine_excess(&mut self, other: &Self, baseline: Volume, combine: fn(f32, f32) -> f32) {
+        self.earlier.resize(self.earlier.len().max(other.count_epochs()), Volume::ZERO);
+        for (index, volume) in self.earlier.iter_mut().enumerate() {
+            let excess = (other.get_total(index) - baseline).combine_with(Volume::ZERO, f32::max);
+            *volume = volume.combine_with(excess, combine);
+        }
+    }
+
+    /// Returns the number of epochs from the open one to the oldest with a volume.
+    pub fn count_epochs(&self) -> usize {
+        self.arrived.len().max(self.earlier.len())
+    }
+
     /// Returns the highest total among the epochs to which the open epoch's records have added.
     pub fn find_peak(&self) -> Volume {
         self.find_peak_without(&Self::default())
@@ -182,7 +196,8 @@ impl UsualArrivals {
     }
 }
 
-fn add_elements(sums: &mut Vec<Volume>, values: &[Volume]) {
+/// Adds each of `values` to the element of `sums` at its index.
+pub fn add_elements(sums: &mut Vec<Volume>, values: &[Volume]) {
     sums.resize(sums.len().max(values.len()), Volume::ZERO);
     sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum += value);
 }

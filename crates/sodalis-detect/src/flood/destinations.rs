@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
-use super::buckets::{Buckets, UsualArrivals, Volume};
+use super::buckets::{Buckets, TICKS_PER_EPOCH, UsualArrivals, Volume};
 use super::classify::Purpose;
 use super::light_senders::LightSenders;
 use super::row::{FloodRow, FlowKind, sum_samples};
@@ -76,6 +76,12 @@ pub struct Surges {
 }
 
 impl Surges {
+    /// Returns whether the senders to the whole region of `key` are examined.
+    pub fn covers_region(&self, key: TrafficKey) -> bool {
+        matches!((key.get_destination(), key.get_vector()), (Destination::Region(index), Some(vector))
+            if self.regions.contains(&(index, is_tcp_vector(vector))))
+    }
+
     /// Returns whether any vector surges at the destination of `row`. The sender is then judged by
     /// all its traffic there.
     #[inline]
@@ -86,6 +92,11 @@ impl Surges {
             && (self.prefixes.contains(&prefix)
                 || self.regions.contains(&(region, row.flow_kind == FlowKind::Tcp)))
     }
+}
+
+fn is_tcp_vector(vector: Vector) -> bool {
+    use Vector::{AckRst, Syn, SynAck, Tcp, TcpReply};
+    matches!(vector, Syn | SynAck | AckRst | Tcp | TcpReply)
 }
 
 #[derive(Default)]
@@ -100,6 +111,8 @@ struct Traffic {
     warm_up: Option<Box<WarmUp>>,
     /// A limit on the baseline's rise, and the epochs until the flood's last bucket is complete.
     rise_limit: Option<(f32, u32)>,
+    /// Whether any record went to used space. Only those count for a region.
+    has_used_space: bool,
 }
 
 /// The traffic that was flowing when its exporter was first heard. It joins the baseline at once.
@@ -108,15 +121,28 @@ struct WarmUp {
     buckets: Buckets,
     /// What has been added to the baseline, or `None` once the traffic has proved to be a flood.
     added: Option<Volume>,
+    /// The index of the newest bucket in which one of its records began.
+    start_index: Option<usize>,
 }
 
 impl Traffic {
-    /// Returns what the open epoch's part of the warm-up adds to the baseline.
+    /// Returns what the open epoch adds to the baseline from the warm-up.
+    ///
+    /// The baseline may have that traffic already, from the feed that carried it before a reload, a restart
+    /// or a reroute. So it rises no higher than the total of all feeds during the warm-up.
     fn compute_initial_rise(&self, key: TrafficKey, threshold: Volume) -> Volume {
-        let Some(WarmUp { buckets, added: Some(added) }) = self.warm_up.as_deref() else {
+        let Some(WarmUp { buckets, added: Some(added), start_index: Some(start_index) }) =
+            self.warm_up.as_deref()
+        else {
             return Volume::ZERO;
         };
-        let mut peak = buckets.find_peak();
+        // The bucket after the start is the first whole one of a long flow.
+        let indices = start_index.saturating_sub(1)..buckets.count_epochs();
+        let volumes = indices.map(|index| {
+            let limit = self.buckets.get_total(index) - self.baseline + *added;
+            buckets.get_total(index).combine_with(limit, f32::min)
+        });
+        let mut peak = volumes.fold(Volume::ZERO, |peak, it| peak.combine_with(it, f32::max));
         if let (Destination::Prefix(_), Some(Vector::Syn | Vector::Icmp)) =
             (key.get_destination(), key.get_vector())
         {
@@ -182,7 +208,8 @@ impl Destinations {
         }
     }
 
-    /// Adds the closed epoch's `rows` of one source to the totals of the [`LightSenders`] of busy prefixes.
+    /// Adds the closed epoch's `rows` of one source to the totals of the [`LightSenders`] of busy prefixes
+    /// and regions.
     #[inline]
     pub fn add_light_rows<F: AddressFamily>(&mut self, rows: &[FloodRow<F>], rules: &Rules) {
         let min_packets = MIN_BASELINE * rules.lowest_flood_threshold.packets;
@@ -191,9 +218,13 @@ impl Destinations {
             senders.visit_rows(rows, rules, |row, is_light| {
                 let key = row.get_key();
                 if (is_light && row.is_current() && !row.has_unused_destination())
-                    && (key.get_vector().is_some() && self.traffic.get(&key).is_some_and(is_busy))
+                    && key.get_vector().is_some()
                 {
-                    self.add_to_key(key.to_part(senders), row, rules);
+                    for key in [key, key.to_region::<F>()] {
+                        if self.traffic.get(&key).is_some_and(is_busy) {
+                            self.add_to_key(key.to_part(senders), row, rules);
+                        }
+                    }
                 }
             });
         }
@@ -221,7 +252,10 @@ impl Destinations {
                 || WarmUp { added: Some(Volume::ZERO), ..WarmUp::default() }.into();
             let warm_up = traffic.warm_up.get_or_insert_with(create_warm_up);
             row.add_to_buckets(&mut warm_up.buckets);
+            let index = ((row.get_span().oldest - 1) / TICKS_PER_EPOCH) as usize;
+            warm_up.start_index = Some(warm_up.start_index.map_or(index, |it| it.min(index)));
         }
+        traffic.has_used_space |= !row.has_unused_destination();
         traffic.packets.max(traffic.baseline.packets)
     }
 
@@ -237,6 +271,14 @@ impl Destinations {
 
     pub fn get_baseline(&self, key: TrafficKey) -> Volume {
         self.traffic.get(&key).map_or(Volume::ZERO, |traffic| traffic.baseline)
+    }
+
+    /// Returns the prefixes that count for their regions, each with whether its buckets hold a flood
+    /// that has had an alert.
+    pub fn list_used_prefixes(&self) -> impl Iterator<Item = (TrafficKey, bool)> {
+        let prefixes =
+            self.traffic.iter().filter(|(key, it)| key.is_whole_prefix() && it.has_used_space);
+        prefixes.map(|(&key, traffic)| (key, traffic.rise_limit.is_some()))
     }
 
     pub fn record_loss(&mut self, rules: &Rules) {
@@ -331,9 +373,9 @@ impl Destinations {
                 (key.get_destination(), key.get_vector())
                 && spread_excess[key].get_fraction_of(surge.threshold) >= MIN_SPREAD_SURGE
             {
-                use Vector::{AckRst, Fragment, Syn, SynAck, Tcp, TcpReply};
-                let is_tcp = matches!(vector, Syn | SynAck | AckRst | Tcp | TcpReply);
-                surges.regions.extend([(index, is_tcp), (index, is_tcp || vector == Fragment)]);
+                let is_tcp = is_tcp_vector(vector);
+                let has_tcp_rows = is_tcp || vector == Vector::Fragment;
+                surges.regions.extend([(index, is_tcp), (index, has_tcp_rows)]);
                 surges.region_bits |= 1 << (index % 127);
             }
         }
@@ -396,6 +438,7 @@ impl Destinations {
             traffic.warm_up.take_if(|warm_up| {
                 warm_up.added = warm_up.added.map(|added| added + initial_rise);
                 warm_up.buckets.open_epoch(bucket_count).for_each(drop);
+                warm_up.start_index = warm_up.start_index.map(|index| index + 1);
                 !warm_up.buckets.exceeds_volume(Volume::ZERO) && !is_incomplete
             });
             traffic.rise_limit =

@@ -86,7 +86,7 @@ impl FloodDetector {
         }
         let dropped_count = self.ipv4.close_epoch(epoch, rules, output)
             + self.ipv6.close_epoch(epoch, rules, output);
-        add_flood_activity(output);
+        add_flood_activity(output, rules);
         dropped_count
     }
 

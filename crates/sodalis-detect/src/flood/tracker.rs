@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Parallelism;
 
-use super::alerts::{Alerts, LargeSurges, SpoofedFloods};
+use super::alerts::{Alert, Alerts, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
+use super::buckets::Buckets;
 use super::contacts::Contacts;
 use super::destinations::{
     Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
@@ -18,6 +19,7 @@ use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
 use super::plain;
+use super::regions::PrefixExcess;
 use super::row::FloodRow;
 use super::senders::Senders;
 use super::traffic_key::Destination;
@@ -51,6 +53,8 @@ pub struct FloodTracker<F: AddressFamily> {
     shrinker: Shrinker,
     /// The epochs whose votes may lack something that was dropped at the memory limit.
     incomplete_epoch_count: u32,
+    /// The records of the open epoch that were too old to count.
+    expired_record_count: u64,
     pub noise_key: NoiseKey,
     pub parallelism: Parallelism,
 }
@@ -95,6 +99,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             unfinished_surges: None,
             shrinker: Shrinker::default(),
             incomplete_epoch_count: 0,
+            expired_record_count: 0,
             noise_key,
             parallelism: Parallelism::SEQUENTIAL,
         }
@@ -129,6 +134,10 @@ impl<F: AddressFamily> FloodTracker<F> {
         for chunk in observations.chunks(CHUNK_LENGTH) {
             rows.clear();
             rows.extend(chunk.iter().filter_map(create_row));
+            if rows.len() < chunk.len() {
+                let flood_count = chunk.iter().filter(|it| it.get_flood_class().is_some()).count();
+                self.expired_record_count += (flood_count - rows.len()) as u64;
+            }
             if !rules.has_baselines() {
                 rows.retain(plain::is_plain_row);
             }
@@ -227,7 +236,8 @@ impl<F: AddressFamily> FloodTracker<F> {
             self.reflection_ports.extend(votes.reflection_ports.into_iter().map(|it| (it, epoch)));
         }
         output.report.activity.reflection_ports.extend(self.reflection_ports.keys());
-        self.alerts.write_alerts::<F>(rules.epoch_seconds, output);
+        self.alerts.write_alerts::<F>(epoch, rules, output);
+        output.expired_record_count += mem::take(&mut self.expired_record_count);
         self.unfinished_surges = Some(surges);
 
         let dropped_key_count = mem::take(&mut self.destinations.dropped_count);
@@ -265,20 +275,25 @@ impl<F: AddressFamily> FloodTracker<F> {
         let mut senders = parallelism.map_tasks(partitions.iter(), |partition| {
             Senders::from_rows(&partition.table.select_rows(surges), partition, &context)
         });
-        let LargeSurges { flooded, spoofed } =
-            LargeSurges::from_senders(&senders, &context, &self.destinations);
+        let mut large = LargeSurges::from_senders(&senders, &context, &self.destinations);
         let mut attributed = HashMap::default();
         let votes = if rules.has_baselines() {
-            attributed = attribute_floods(&mut senders, &flooded, &context);
+            attributed = attribute_floods(&mut senders, &large.flooded, &context);
             parallelism.map_tasks(senders.iter(), vote_on_senders)
         } else {
             parallelism.map_tasks(partitions.iter(), |partition| {
                 let rows = partition.table.select_rows(surges);
-                plain::vote_on_rows(&rows, partition, spoofed.get_vectors(), &context)
+                plain::vote_on_rows(&rows, partition, large.spoofed.get_vectors(), &context)
             })
         };
 
+        let has_alert = |key| large.flooded.contains(&key) || attributed.contains_key(&key);
+        let prefix_excess =
+            PrefixExcess::compute_by_region(&self.destinations, has_alert, &context);
+        large.judge_regions(&prefix_excess, &self.alerts, &context, &self.destinations);
+        let LargeSurges { flooded, spoofed, .. } = large;
         self.spoofed = spoofed;
+        let no_excess = Buckets::default();
         for (&key, surge) in &surges.by_key {
             let (vector, max_rise) = match (attributed.get(&key), key.get_vector()) {
                 (Some((vector, traffic)), _) => {
@@ -297,10 +312,15 @@ impl<F: AddressFamily> FloodTracker<F> {
                 }
                 _ => continue,
             };
-            self.alerts.add_alert(key, vector, *surge, &self.spoofed, &self.destinations, epoch);
-            let parts = LightSenders::ALL.map(|senders| key.to_part(senders));
-            for key in [key, key.to_region::<F>()].into_iter().chain(parts) {
-                self.destinations.limit_rise(key, max_rise, rules);
+            if let Some(buckets) = self.destinations.get_buckets(key) {
+                let excluded = prefix_excess.get(&key).map_or(&no_excess, |it| &it.separate);
+                let kind = (epoch, vector, self.spoofed.contains_key(key));
+                self.alerts.add_alert(key, Alert::new(kind, surge, buckets, excluded));
+            }
+            for key in [key, key.to_region::<F>()] {
+                for key in LightSenders::ALL.map(|it| key.to_part(it)).into_iter().chain([key]) {
+                    self.destinations.limit_rise(key, max_rise, rules);
+                }
             }
         }
         let mut raised = RaisedZones::default();

@@ -8,7 +8,7 @@ use super::light_senders::LightSenders;
 use crate::address::AddressFamily;
 
 const VECTOR_MASK: u64 = 0x3f;
-/// The key of a prefix has its [`LightSenders`], if any, from this bit on.
+/// The key of a prefix or region has its [`LightSenders`], if any, from this bit on.
 const LIGHT_SENDERS_SHIFT: u32 = 62;
 
 /// The leading bits of a /24 or /48, or of a *region*: a /16 or /32.
@@ -47,18 +47,29 @@ impl TrafficKey {
     }
 
     pub fn get_destination(self) -> Destination {
+        let index_mask = (1 << (LIGHT_SENDERS_SHIFT - 8)) - 1;
         match (self.0 >> 8, self.0 >> 6 & 3) {
             (index, 0) => Destination::Address(index >> u8::BITS, index as u8),
-            (index, 1) => Destination::Prefix(index % (1 << (LIGHT_SENDERS_SHIFT - 8))),
-            (index, _) => Destination::Region(index),
+            (index, 1) => Destination::Prefix(index & index_mask),
+            (index, _) => Destination::Region(index & index_mask),
         }
+    }
+
+    pub fn is_region(self) -> bool {
+        matches!(self.get_destination(), Destination::Region(_))
+    }
+
+    /// Returns whether it is the key of all traffic to a prefix, and not of a part.
+    pub fn is_whole_prefix(self) -> bool {
+        matches!(self.get_destination(), Destination::Prefix(_))
+            && self.0 >> LIGHT_SENDERS_SHIFT == 0
     }
 
     pub fn get_vector(self) -> Option<Vector> {
         Vector::ALL.get((self.0 & VECTOR_MASK) as usize).copied()
     }
 
-    /// Returns the key of the part of a prefix's traffic that comes from `senders`.
+    /// Returns the key of the part of a prefix's or region's traffic that comes from `senders`.
     pub fn to_part(self, senders: LightSenders) -> Self {
         Self(self.0 | (senders as u64) << LIGHT_SENDERS_SHIFT)
     }

@@ -125,8 +125,34 @@ struct HeldVote {
     added_epoch_count: u32,
 }
 
-/// The latest vote for each prefix, in ascending order of prefix. Members export at different times, so
-/// their votes coincide only if each repeats them.
+/// If the last of the `votes` for one prefix is of `epoch`, this clears the attributes of the earlier ones
+/// whose vectors all have a later vote.
+fn renew_votes(votes: &mut [HeldVote], epoch: u32) {
+    let Some((latest, earlier_votes @ [_, ..])) = votes.split_last_mut() else { return };
+    if latest.epoch != epoch {
+        return;
+    }
+    // A report has the vectors of sources and hosts only.
+    let level = latest.vote.prefix.level;
+    let has_vectors = level.is_source() || level.get_child().is_none();
+    let get_vectors =
+        |held: &HeldVote| held.vote.attributes.get_vectors().to_bits() * u64::from(has_vectors);
+    let (mut later_vectors, mut new_vectors) = (get_vectors(latest), get_vectors(latest));
+    let mut added_epoch_count = 0;
+    for earlier in earlier_votes.iter_mut().rev() {
+        let (vectors, age) = (get_vectors(earlier), epoch.wrapping_sub(earlier.epoch));
+        added_epoch_count = earlier.added_epoch_count.saturating_sub(age).max(added_epoch_count);
+        if vectors & !later_vectors == 0 {
+            earlier.vote.attributes = Attributes::default();
+        }
+        (later_vectors, new_vectors) = (later_vectors | vectors, new_vectors & !vectors);
+    }
+    let own_epoch_count = if new_vectors == 0 { 0 } else { latest.added_epoch_count };
+    latest.added_epoch_count = added_epoch_count.max(own_epoch_count);
+}
+
+/// The latest vote for each prefix and vector, in ascending order of prefix and then of epoch. Members export
+/// at different times, so their votes coincide only if each repeats them.
 ///
 /// A member that exports often renews its vote throughout a pulse. One that gets the whole pulse in one
 /// export votes once, so a new vote for long records lasts a little longer.
@@ -153,16 +179,17 @@ impl HeldVotes {
         }));
         self.0.sort_by_key(|held| held.vote.prefix);
         self.0.dedup_by(|later, earlier| {
-            let is_repeated = later.vote.prefix == earlier.vote.prefix;
-            if is_repeated && later.epoch == earlier.epoch {
+            let is_repeated =
+                later.vote.prefix == earlier.vote.prefix && later.epoch == earlier.epoch;
+            if is_repeated {
                 earlier.vote.attributes |= later.vote.attributes;
                 earlier.vote.weight = earlier.vote.weight.max(later.vote.weight);
-            } else if is_repeated {
-                let added_epoch_count = earlier.added_epoch_count.saturating_sub(get_age(earlier));
-                *earlier = HeldVote { added_epoch_count, ..*later };
             }
             is_repeated
         });
+        let groups = self.0.chunk_by_mut(|a, b| a.vote.prefix == b.vote.prefix);
+        groups.for_each(|votes| renew_votes(votes, epoch));
+        self.0.retain(|held| held.vote.attributes != Attributes::default());
         // A host's vote has no effect without those for its prefixes, which may be older.
         for index in (0..if had_votes { self.0.len() } else { 0 }).rev() {
             let child = self.0[index];
@@ -177,8 +204,10 @@ impl HeldVotes {
         }
     }
 
+    /// Returns the index of the latest vote for `prefix`.
     fn find_vote(&self, prefix: Prefix) -> Option<usize> {
-        self.0.binary_search_by_key(&prefix, |held| held.vote.prefix).ok()
+        let index = self.0.partition_point(|held| held.vote.prefix <= prefix).checked_sub(1)?;
+        (self.0[index].vote.prefix == prefix).then_some(index)
     }
 
     pub fn list_votes(&self) -> impl ExactSizeIterator<Item = &PrefixVote> {

@@ -13,6 +13,7 @@ use sodalis_sketch::{FlagSet, Kind, Service, Vector};
 use crate::report::sensitivity::ScanSensitivity;
 use crate::scan::noise::RaisedZones;
 use crate::scan::row::COUNT_SCALE;
+use crate::settings::MAX_PACKET_AGE_SECONDS;
 
 /// The length at which the lists of [`Evidence`] are cut.
 pub(crate) const MAX_LIST_LENGTH: usize = 1000;
@@ -26,6 +27,8 @@ pub struct Evidence {
     pub sources: Vec<SourceEvidence>,
     /// The 1,000 heaviest floods, heaviest first.
     pub flooded_destinations: Vec<FloodedDestination>,
+    #[serde(skip)]
+    pub flood_totals: FloodTotals,
     /// The thresholds that spoofed traffic raised.
     pub noise_floors: Vec<NoiseFloor>,
     pub warnings: Vec<Warning>,
@@ -92,6 +95,13 @@ pub struct FloodedDestination {
     pub last_epoch: Epoch,
 }
 
+/// The highest rates that all of a member's floods reached at the same time, in the flood window.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct FloodTotals {
+    pub packets_per_second: u64,
+    pub bits_per_second: u64,
+}
+
 /// A threshold that was raised above the noise of randomly spoofed sources.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct NoiseFloor {
@@ -110,6 +120,7 @@ pub enum Warning {
     UnusedSpaceOriginatesTraffic { record_count: u64, source: IpAddr },
     MissingTcpFlags { record_count: u64 },
     MemoryLimitReached { dropped_entry_count: u64 },
+    RecordsTooOld { record_count: u64 },
 }
 
 impl fmt::Display for Warning {
@@ -129,6 +140,11 @@ impl fmt::Display for Warning {
                 formatter,
                 "memory_limit_mib was reached and {dropped_entry_count} of the lightest entries \
                  were dropped; counts are lower bounds"
+            ),
+            Self::RecordsTooOld { record_count } => write!(
+                formatter,
+                "{record_count} records ended over {MAX_PACKET_AGE_SECONDS} s before their export, \
+                 and count towards no flood; check the exporters' inactive timeouts and clocks"
             ),
         }
     }

@@ -1,12 +1,14 @@
 //! Collecting the votes, the activity and the evidence of an epoch.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use sodalis_flow::protocol::UDP;
-use sodalis_sketch::{Attributes, Measure, Port, Prefix, Protocol, Report};
+use sodalis_sketch::{Attributes, Measure, Port, Prefix, Protocol, Report, Vector};
 
 use crate::address::AddressFamily;
+use crate::flood::buckets::Volume;
 use crate::report::evidence::{Evidence, MAX_LIST_LENGTH, SourceEvidence, retain_heaviest_sources};
 use crate::scan::row::{Row, SaturatingSet};
 
@@ -30,6 +32,10 @@ impl PrefixVote {
 pub struct Output {
     pub report: Report,
     pub evidence: Evidence,
+    /// The traffic of each vector's floods in the closed epoch, and in each one before it.
+    pub flood_histories: BTreeMap<Vector, Vec<Volume>>,
+    /// The records that were too old to count towards a flood.
+    pub expired_record_count: u64,
     /// The rank that a source must reach to enter `evidence.sources`.
     min_evidence_rank: Option<(u64, Reverse<ipnet::IpNet>)>,
     /// The rows of reported scanners for each port.

@@ -1,9 +1,14 @@
 //! Floods that a warm-up, a table's limit, a port or an override must not hide.
 
+mod feed_changes;
+mod held_vectors;
+mod region_alerts;
+mod total_rates;
+
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 
-use sodalis_detect::DestinationOverride;
+use sodalis_detect::{DestinationOverride, Warning};
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::Vector;
@@ -269,4 +274,13 @@ fn data_from_a_million_servers_excuses_no_other_reflector() {
     let flood = (0..50_000)
         .map(|index| create_traffic(Vector::Dns, get_address(64, 8192 * index), victim, 500));
     assert_eq!(list_hosts(&run_records(&mut member, flood)).len(), 50_000);
+}
+
+#[test]
+fn record_that_is_too_old_for_a_flood_is_counted_in_a_warning() {
+    let mut member = create_idle_member();
+    let records = create_senders(Vector::Syn, 45, 3, 100).into_iter().zip([0, 200_000, 300_000]);
+    let output = member.run_epoch(records.map(|(it, age_millis)| FlowRecord { age_millis, ..it }));
+    assert!(output.evidence.warnings == [Warning::RecordsTooOld { record_count: 2 }]);
+    assert!(member.run_epoch([]).evidence.warnings.is_empty());
 }

@@ -48,3 +48,46 @@ fn sflow_agent_is_identified_by_its_own_address() {
         });
     assert!(ids[0] == ids[1] && ids[0] != ids[2], "{ids:?}");
 }
+
+/// Returns the exporter of one NetFlow v9 datagram a second, given its source port and sequence number.
+fn identify_datagrams(datagrams: impl Iterator<Item = (u64, u16, u32)>) -> Vec<ExporterId> {
+    let mut decoder = TestDecoder::create_for_member().0;
+    let identify_datagram = |(seconds, port, sequence_number): (u64, u16, u32)| {
+        let (source, millis) = (([192, 0, 2, 1], port).into(), EXPORT_MILLIS + 1000 * seconds);
+        let datagram = encode_words(&[9 << 16, 1000, EXPORT_SECONDS, sequence_number, 7]);
+        decoder.decode_datagram(source, millis, &datagram, &mut Vec::new()).unwrap();
+        decoder.get_last_exporter_id()
+    };
+    datagrams.map(identify_datagram).collect()
+}
+
+#[test]
+fn port_that_continues_a_sequence_keeps_the_id() {
+    for port_seconds in [1, 3, 30, 100] {
+        let ids =
+            identify_datagrams((0..300).map(|it| (it, 1 + (it / port_seconds) as u16, it as u32)));
+        assert!(ids.iter().all(|&id| id == ids[0]), "port_seconds={port_seconds}");
+    }
+}
+
+#[test]
+fn restarted_exporter_gets_its_id_back_once_the_earlier_port_is_silent() {
+    let ids = identify_datagrams((0..400).map(|it| (it, 1 + (it / 100) as u16, it as u32 % 100)));
+    for (seconds, id) in ids.iter().enumerate().filter(|(seconds, _)| seconds % 100 >= 4) {
+        assert_eq!(*id, ids[0], "seconds={seconds}");
+    }
+}
+
+#[test]
+fn further_exporter_keeps_its_own_id_between_the_exports_of_a_slow_one() {
+    for first_seconds in [5, 125] {
+        let slow = (0..400).filter(|it| it % 60 < 4).map(|it| (it, 1, 5000 + it as u32));
+        let further = (first_seconds..400).map(|it| (it, 2, it as u32));
+        let mut datagrams = Vec::from_iter(slow.chain(further));
+        datagrams.sort_unstable();
+        let ids = identify_datagrams(datagrams.iter().copied());
+        for ((seconds, port, _), id) in datagrams.iter().zip(&ids) {
+            assert_eq!(*id == ids[0], *port == 1, "seconds={seconds}");
+        }
+    }
+}

@@ -93,3 +93,38 @@ fn outbound_record_of_an_internal_interface_is_kept_apart() {
     assert_eq!((records.len(), omitted.totals.record_count), (0, 0));
     assert_eq!((outbound.age_millis, outbound.sampling_interval.map(u32::from)), (300, Some(9)));
 }
+
+/// Returns the ages of two records with an uptime, which ended 0 and 40 s before their export at `seconds`.
+/// The header's clock has stepped forward by `step_seconds` since the exporter's start.
+fn decode_ages(decoder: &mut TestDecoder, seconds: u32, step_seconds: u32) -> Vec<u32> {
+    let sets = [0, 40_000].map(|age_millis| {
+        let uptime = 1_000_000 + 1000 * u64::from(seconds) - age_millis;
+        encode_flow(&[(22, 4, uptime), (21, 4, uptime), (160, 8, EXPORT_MILLIS - 1_000_000)])
+    });
+    let message = encode_ipfix_at(EXPORT_SECONDS + seconds + step_seconds, 1, 0, &sets.concat());
+    let (millis, mut records) = (EXPORT_MILLIS + 1000 * u64::from(seconds), Vec::new());
+    decoder.0.decode_datagram(ROUTER.parse().unwrap(), millis, &message, &mut records).unwrap();
+    records.iter().map(|record| record.age_millis).collect()
+}
+
+#[test]
+fn step_of_the_exporters_clock_makes_no_record_old() {
+    for (step_seconds, first_seconds) in [(100, 0), (300, 0), (300, 50), (1400, 200)] {
+        let mut decoder = TestDecoder::create_for_member();
+        for seconds in 0..400 {
+            let has_stepped = seconds >= first_seconds;
+            let ages = decode_ages(&mut decoder, seconds, step_seconds * u32::from(has_stepped));
+            assert_eq!(ages, [0, 40_000], "step_seconds={step_seconds} seconds={seconds}");
+            assert_eq!(decoder.join_warnings().contains("implausible end time"), has_stepped);
+        }
+    }
+}
+
+#[test]
+fn old_record_beside_recent_ones_keeps_its_age() {
+    let mut decoder = TestDecoder::create_for_member();
+    for age_millis in [15_000, 300_000, 300_000] {
+        let records = decoder.decode_flow(&[(2, 4, 1), (153, 8, EXPORT_MILLIS - age_millis)]);
+        assert_eq!(u64::from(records[0].age_millis), age_millis);
+    }
+}

@@ -15,7 +15,7 @@ impl MaterializedViews {
             let (epoch, evidence) = evidence_watch.borrow_and_update().clone();
             if let Some(epoch) = epoch {
                 let timing = self.gateway.get_consortium().get_configuration(epoch).timing;
-                self.own_floods.add_evidence(epoch, &evidence.flooded_destinations, timing);
+                self.own_floods.add_evidence(epoch, &evidence, timing);
             }
             evidence_watch.changed().await.expect("the intake outlives the views");
         }

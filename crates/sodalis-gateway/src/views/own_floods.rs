@@ -12,7 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use sodalis_detect::FloodedDestination;
+use sodalis_detect::{Evidence, FloodTotals, FloodedDestination};
 use sodalis_history::{OwnFlood, OwnFloodUpdate};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
@@ -57,6 +57,8 @@ pub struct OwnFloodSummary {
 #[derive(Default)]
 struct FloodTable {
     ongoing: BTreeMap<(IpNet, Vector), OngoingFlood>,
+    /// Of the last evidence with a flood.
+    totals: FloodTotals,
     /// Those whose end has not been given to the store.
     ended: VecDeque<OwnFlood>,
     /// The epoch that the detector closed last.
@@ -78,9 +80,12 @@ struct OngoingFlood {
 pub(super) struct FloodFollower(watch::Receiver<FloodTable>);
 
 impl FloodTable {
-    fn add_evidence(&mut self, epoch: Epoch, destinations: &[FloodedDestination], timing: Timing) {
+    fn add_evidence(&mut self, epoch: Epoch, evidence: &Evidence, timing: Timing) {
         self.closed_epoch = epoch;
-        for destination in destinations {
+        if !evidence.flooded_destinations.is_empty() {
+            self.totals = evidence.flood_totals;
+        }
+        for destination in &evidence.flooded_destinations {
             let &FloodedDestination { prefix, vector, packets_per_second, bits_per_second, .. } =
                 destination;
             let previous = self.ongoing.remove(&(prefix, vector));
@@ -144,13 +149,11 @@ impl FloodTable {
     fn summarize_floods(&self) -> OwnFloodSummary {
         let mut floods = self.list_floods(Epoch(u64::MAX));
         floods.sort_by_key(|flood| Reverse(flood.packets_per_second));
-        let sum_rates = |get_rate: fn(&OwnFlood) -> u64| {
-            floods.iter().map(get_rate).fold(0, u64::saturating_add)
-        };
+        let totals = if floods.is_empty() { FloodTotals::default() } else { self.totals };
         OwnFloodSummary {
             count: floods.len(),
-            packets_per_second: sum_rates(|flood| flood.packets_per_second),
-            bits_per_second: sum_rates(|flood| flood.bits_per_second),
+            packets_per_second: totals.packets_per_second,
+            bits_per_second: totals.bits_per_second,
             heaviest: floods.iter().take(MAX_LISTED_COUNT).copied().collect(),
         }
     }
@@ -175,8 +178,8 @@ impl OwnFloods {
         self.table.borrow().summarize_floods()
     }
 
-    pub fn add_evidence(&self, epoch: Epoch, destinations: &[FloodedDestination], timing: Timing) {
-        self.update_table(|table| table.add_evidence(epoch, destinations, timing));
+    pub fn add_evidence(&self, epoch: Epoch, evidence: &Evidence, timing: Timing) {
+        self.update_table(|table| table.add_evidence(epoch, evidence, timing));
     }
 
     /// Returns the floods as of `epoch`, and forgets those that have ended.
@@ -243,8 +246,23 @@ mod tests {
             spoofed: false,
             last_epoch: Epoch(epoch),
         };
-        let destinations = Vec::from_iter(packet_rates.iter().map(create_destination));
-        table.add_evidence(Epoch(epoch), &destinations, Timing::default());
+        let evidence = Evidence {
+            flooded_destinations: packet_rates.iter().map(create_destination).collect(),
+            flood_totals: FloodTotals { packets_per_second: 3, bits_per_second: 3000 },
+            ..Evidence::default()
+        };
+        table.add_evidence(Epoch(epoch), &evidence, Timing::default());
+    }
+
+    #[test]
+    fn summary_has_the_concurrent_rates_until_the_last_flood_ends() {
+        let mut table = FloodTable::default();
+        for (epoch, rates, expected) in [(100, &[5][..], 3), (101, &[], 3), (102, &[], 0)] {
+            close_epoch(&mut table, epoch, rates);
+            let OwnFloodSummary { packets_per_second, bits_per_second, .. } =
+                table.summarize_floods();
+            assert_eq!([packets_per_second, bits_per_second], [expected, 1000 * expected]);
+        }
     }
 
     #[test]

@@ -1,0 +1,80 @@
+//! A member's total flood rate counts each packet once, at the time at which it flowed.
+
+use rand::SeedableRng;
+use sodalis_detect::EpochReport;
+use sodalis_flow::FlowRecord;
+use sodalis_protocol::DetectionSettings;
+use sodalis_sketch::Vector;
+
+use super::region_alerts::{SPOOFED_SYNS, create_spoofed_flood};
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+fn create_noiseless_member() -> Member {
+    let consortium = DetectionSettings { flood_noise_packets_per_second: 0, ..Default::default() };
+    let mut member = Member::new(&consortium, &create_settings());
+    run_idle_epochs(&mut member, 20);
+    member
+}
+
+/// Returns an epoch of 200,000 packets a second to the used prefix at `prefix_index`.
+fn create_flood(vector: Vector, source: &str, prefix_index: u8) -> FlowRecord {
+    let source = parse_address(source);
+    let record = create_traffic(vector, source, get_used_address(source, prefix_index, 1), 200_000);
+    FlowRecord { bytes: record.packets.map(|count| count * 600), ..record }
+}
+
+#[track_caller]
+fn assert_rates(output: &EpochReport, expected_syn_rate: u64, expected_total: u64) {
+    let totals = output.evidence.flood_totals;
+    for (rate, expected) in [
+        (output.report.activity.flood_rates[&Vector::Syn], expected_syn_rate),
+        (totals.packets_per_second, expected_total),
+        (totals.bits_per_second / 8 / 600, expected_total),
+    ] {
+        assert!(rate.abs_diff(expected) <= expected / 20, "rate={rate} expected={expected}");
+    }
+}
+
+#[test]
+fn flood_that_changes_its_target_family_or_vector_keeps_its_rate() {
+    let mut member = create_noiseless_member();
+    for index in 0..12 {
+        let vector = if index % 4 == 3 { Vector::Dns } else { Vector::Syn };
+        let source = ["45.0.0.1", "2a05::1"][usize::from(index % 3 == 2)];
+        assert_rates(&member.run_epoch([create_flood(vector, source, index)]), 200_000, 200_000);
+    }
+}
+
+#[test]
+fn concurrent_floods_add_up_whenever_their_records_arrive() {
+    let mut member = create_noiseless_member();
+    for index in 0..18 {
+        let flood = create_flood(Vector::Syn, "46.0.0.1", 2);
+        let long_record = FlowRecord {
+            packets: flood.packets.map(|count| 6 * count),
+            bytes: flood.bytes.map(|count| 6 * count),
+            duration_millis: Some(60_000),
+            ..flood
+        };
+        let floods = [Vector::Syn, Vector::Dns].map(|it| create_flood(it, "45.0.0.1", 1));
+        let records = floods.into_iter().chain((index % 6 == 5).then_some(long_record));
+        let output = member.run_epoch(records);
+        if index >= 5 {
+            assert_rates(&output, 400_000, 600_000);
+        }
+    }
+}
+
+#[test]
+fn rate_of_a_region_excludes_its_flooded_prefixes() {
+    let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
+    for _ in 0..8 {
+        let src_addr = parse_address("46.0.0.1");
+        let carpet = create_spoofed_flood(SPOOFED_SYNS, 150_000, 100, &mut rng).into_iter();
+        let carpet = carpet.map(|it| FlowRecord { src_addr, bytes: Some(600), ..it });
+        let output = member.run_epoch(carpet.chain([create_flood(Vector::Syn, "45.0.0.1", 120)]));
+        assert_eq!(output.evidence.flooded_destinations.len(), 2);
+        assert_rates(&output, 350_000, 350_000);
+    }
+}
