@@ -37,6 +37,11 @@ pub struct StoredEntry {
 }
 
 impl Listing {
+    /// Returns whether `prefix` is a /32 or /64, and not a /24 or /48.
+    pub fn is_host(&self) -> bool {
+        self.prefix.prefix_len() == if self.prefix.addr().is_ipv4() { 32 } else { 64 }
+    }
+
     /// Returns the epoch from whose close `expiry_seconds` count.
     pub fn get_expiring_epoch(&self) -> Epoch {
         self.last_epoch + self.held_epoch_count.into()
@@ -85,7 +90,11 @@ impl Listings {
             evidence,
         };
         let get_whole = |source: &Source| {
-            settings.include_prefixes.then(|| (source.prefix, Evidence::from(source)))
+            settings.include_prefixes.then(|| {
+                // A block of the prefix would drop the traffic of a reflector in it.
+                let has_reflected = Evidence::list_hosts(source).any(|(_, it)| it.has_reflected);
+                (source.prefix, Evidence { has_reflected, ..Evidence::from(source) })
+            })
         };
         let all =
             sources.iter().flat_map(|it| get_whole(it).into_iter().chain(Evidence::list_hosts(it)));

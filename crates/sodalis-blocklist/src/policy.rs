@@ -138,7 +138,7 @@ impl Selections {
         blocklist: &Arc<Blocklist>,
     ) -> Arc<Blocklist> {
         let Blocklist { summary, entries } = &**blocklist;
-        let candidates = range.map_or(&entries[..], |range| blocklist.find_overlapping(range));
+        let candidates = &*range.map_or(entries.into(), |range| blocklist.find_overlapping(range));
         if policy.max_entries.is_none() {
             let is_unchanged = range.is_none()
                 && policy.enforce.is_none_or(|enforce| enforce == summary.enforce)

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::{Configuration, Consortium, Epoch};
@@ -97,6 +97,26 @@ impl OutputSettings {
             == (other.format, &other.path, &other.command, other.max_script_entries)
     }
 
+    /// Returns whether both load nftables with the same command apart from their files, and so fill
+    /// the one table of the same ruleset.
+    pub fn has_same_table(&self, other: &Self) -> bool {
+        self.loads_nftables()
+            && other.loads_nftables()
+            && self.list_target_words().eq(other.list_target_words())
+    }
+
+    /// Returns the words of `command` that may select a machine or a namespace.
+    fn list_target_words(&self) -> impl Iterator<Item = &str> {
+        const LOCAL_WORDS: [&str; 9] =
+            ["nft", "-f", "--file", "sudo", "doas", "-n", "sh", "bash", "-c"];
+        let words = self.command.iter().flat_map(|it| it.split([' ', '\'', '"']));
+        words.filter(|word| {
+            Path::new(word).file_name().is_some_and(|name| {
+                Some(name) != self.path.file_name() && LOCAL_WORDS.iter().all(|it| name != *it)
+            })
+        })
+    }
+
     /// Returns `policy`, limited to the actions that `format` can express.
     pub fn resolve_policy(&self) -> anyhow::Result<OutputPolicy> {
         let mut policy = self.policy.clone();
@@ -126,9 +146,16 @@ impl BlocklistSettings {
             "blocklist.reflector_bytes_per_second must be at least 1"
         );
         let mut paths = BTreeSet::new();
-        for output in &self.outputs {
+        for (index, output) in self.outputs.iter().enumerate() {
             let path = output.path.display();
             ensure!(paths.insert(&output.path), "two blocklist.outputs have the path {path}");
+            if let Some(other) = self.outputs[..index].iter().find(|it| it.has_same_table(output)) {
+                bail!(
+                    "the blocklist.outputs {} and {path} load the same nftables table, so each would \
+                     erase the other; keep one of them",
+                    other.path.display()
+                );
+            }
             ensure!(
                 output.max_script_entries.is_none() || output.loads_nftables(),
                 "max_script_entries of {path} needs the format nftables and a command"

@@ -1,5 +1,6 @@
 //! The blocklist at one moment, after the member's policy.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use ipnet::IpNet;
@@ -101,14 +102,15 @@ impl BlocklistSummary {
 pub struct Blocklist {
     #[serde(flatten)]
     pub summary: BlocklistSummary,
-    /// Disjoint, in ascending order.
+    /// In ascending order. They are disjoint, except that a host follows its /24 or /48 if its own
+    /// action is stricter.
     pub entries: Vec<BlocklistEntry>,
 }
 
 impl Blocklist {
-    /// Drops the `listings` that overlap `protected`, the hosts of a prefix that remains, and then
-    /// the weakest beyond `max_entries`, among which the `current` prefixes win ties. The summary's
-    /// `epoch` and `stale` are left to the caller.
+    /// Drops the `listings` that overlap `protected`, the hosts of a prefix whose action is as
+    /// strict as theirs, and then the weakest beyond `max_entries`, among which the `current` prefixes
+    /// win ties. The summary's `epoch` and `stale` are left to the caller.
     pub fn from_listings(
         listings: impl Iterator<Item = Listing>,
         current: impl ExactSizeIterator<Item = IpNet>,
@@ -149,12 +151,19 @@ impl Blocklist {
         let mut entries: Vec<BlocklistEntry> =
             Vec::with_capacity(listings.size_hint().1.unwrap_or(0));
         let mut is_protected = protected.create_overlap_test();
+        let mut enclosing: Option<(IpNet, Action)> = None;
         for listing in listings {
             if is_protected(listing.prefix) {
                 summary.protected_count += 1;
-            } else if entries.last().is_none_or(|last| !last.prefix.contains(&listing.prefix)) {
-                entries.push(create_entry(listing));
+                continue;
             }
+            let action = listing.evidence.get_action();
+            match enclosing.filter(|(prefix, _)| prefix.contains(&listing.prefix)) {
+                Some((_, enclosing_action)) if enclosing_action <= action => continue,
+                Some(_) => {}
+                None => enclosing = Some((listing.prefix, action)),
+            }
+            entries.push(create_entry(listing));
         }
         summary.omitted_count =
             retain_strongest(&mut entries, settings.max_entries, current, |entry| {
@@ -212,12 +221,25 @@ impl Blocklist {
     }
 
     /// Returns the entries that contain `prefix` or lie inside it.
-    pub fn find_overlapping(&self, prefix: IpNet) -> &[BlocklistEntry] {
-        crate::find_overlapping(&self.entries, prefix, |entry| entry.prefix)
+    pub fn find_overlapping(&self, prefix: IpNet) -> Cow<'_, [BlocklistEntry]> {
+        let find_among = |entries| crate::find_overlapping(entries, prefix, get_prefix);
+        let source_length = if prefix.addr().is_ipv4() { 24 } else { 48 };
+        let source = IpNet::new_assert(prefix.addr(), source_length).trunc();
+        match self.entries.binary_search_by_key(&source, get_prefix) {
+            Ok(index) if prefix.prefix_len() > source_length => {
+                let hosts = find_among(&self.entries[index + 1..]);
+                [&self.entries[index..=index], hosts].concat().into()
+            }
+            _ => find_among(&self.entries).into(),
+        }
     }
 
-    /// Returns the entry that contains `prefix`.
-    pub fn find_entry(&self, prefix: IpNet) -> Option<&BlocklistEntry> {
-        self.find_overlapping(prefix).first().filter(|entry| entry.prefix.contains(&prefix))
+    /// Returns the most specific entry that contains `prefix`.
+    pub fn find_entry(&self, prefix: IpNet) -> Option<BlocklistEntry> {
+        self.find_overlapping(prefix).iter().rfind(|entry| entry.prefix.contains(&prefix)).copied()
     }
+}
+
+fn get_prefix(entry: &BlocklistEntry) -> IpNet {
+    entry.prefix
 }

@@ -153,6 +153,10 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         never = notify_watchdog(&views.blocklist) => match never {},
         never = follow_reloads(reload_signal, &views, collector.as_ref()) => match never {},
     };
+    if let Err(error) = views.prepare_exit().await {
+        tracing::error!("the outputs cannot keep their entries through a restart: {error:#}");
+        termination = Termination::Stop;
+    }
     if let Err(error) = gateway.retry_outbox_changes().await {
         tracing::error!(%error, "the receipts that are in memory only are lost");
     }
@@ -161,12 +165,6 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     }
     intake.save_final_window().await;
     gateway.save_count_baselines().await;
-    if termination == Termination::Restart
-        && let Err(error) = views.prepare_restart().await
-    {
-        tracing::error!("the outputs cannot keep their entries through the restart: {error:#}");
-        termination = Termination::Stop;
-    }
     Ok(termination)
 }
 

@@ -12,6 +12,7 @@ mod duration;
 mod file_watch;
 mod json_file;
 mod list_file;
+mod prefix_list;
 mod private_file;
 mod reload;
 mod signals;
@@ -36,7 +37,8 @@ pub use disk::{
 pub use duration::parse_duration;
 pub use file_watch::watch_files;
 pub use json_file::{decode_json_file, read_json_file, write_json_file};
-pub use list_file::{read_list_file, read_settings_file, split_list};
+pub use list_file::{read_settings_file, split_list};
+pub use prefix_list::{ListKind, is_mask, read_prefix_list};
 pub use private_file::{IfExists, write_private_file};
 pub use reload::{list_changed_keys, log_reload};
 pub use signals::{ReloadSignal, Termination, wait_for_termination};

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Value;
 
-use crate::read_toml_file;
+use crate::{ListKind, read_prefix_list, read_toml_file};
 
 /// The settings whose value may be `{ file = "PATH" }`.
 const LIST_KEYS: [&str; 4] = ["address_space", "unused_space", "allowlist", "ignored_destinations"];
@@ -18,19 +18,13 @@ struct FileReference {
     file: PathBuf,
 }
 
-/// Splits `text` at whitespace, commas and semicolons. Ignores quotes, and comments from `#` on.
+/// Splits an argument of a command at whitespace, commas and semicolons. Ignores quotes, and comments from `#` on.
 pub fn split_list(text: &str) -> impl Iterator<Item = &str> {
     let is_separator =
         |character: char| character.is_whitespace() || ",;\"\u{feff}".contains(character);
     (text.split(['\r', '\n']).filter_map(|line| line.split('#').next()))
         .flat_map(move |line| line.split(is_separator))
         .filter(|entry| !entry.is_empty())
-}
-
-/// Returns the entries of the file, as [`split_list`] finds them.
-pub fn read_list_file(path: &Path) -> anyhow::Result<Vec<String>> {
-    let list_entries = |text: &str| split_list(text).map(str::to_owned).collect();
-    crate::parse_file(path, |text| Ok::<_, std::convert::Infallible>(list_entries(text)))
 }
 
 /// Reads a TOML file of this machine's administrator, and the list files that it names. A file from
@@ -57,7 +51,8 @@ fn expand_lists(value: &mut Value, settings_path: &Path) -> anyhow::Result<()> {
                 return expand_lists(value, settings_path);
             }
             let FileReference { file } = value.clone().try_into().context(key.clone())?;
-            *value = read_list_file(&settings_path.with_file_name(file))?.into();
+            let prefixes = read_prefix_list(&settings_path.with_file_name(file), ListKind::Plain)?;
+            *value = Vec::from_iter(prefixes.iter().map(ToString::to_string)).into();
             Ok(())
         }),
         _ => Ok(()),

@@ -67,7 +67,7 @@ impl Follower {
                 verified = self.poll_body(epoch) => verified,
             };
             if let Some((id, body)) = verified {
-                self.store_download(id, body).await;
+                self.publish_download(id, body).await;
             }
             self.claims.send_modify(|claims| {
                 claims.get_groups().into_iter().for_each(|group| claims[group].polled_epoch = None);
@@ -88,6 +88,16 @@ impl Follower {
         self.ledger.wait_for_epoch(epoch).await;
         let id = self.ledger.storage.bodies.index.borrow().find_reference(epoch)?;
         Some((id, verify_body(&self.client, &peer.party, id, body).await.ok()?))
+    }
+
+    /// Like [`Self::store_download`], but with write-behind it never waits for the disk. If an old
+    /// `body` is evicted from the cache before it is written, the backlog downloads it again.
+    async fn publish_download(&self, id: BodyId, body: Bytes) -> bool {
+        if !self.ledger.storage.is_write_behind() {
+            return self.store_download(id, body).await;
+        }
+        self.ledger.storage.save_later(vec![(id, body)]);
+        true
     }
 
     /// Returns `false` if writing `body` has failed.
@@ -141,8 +151,12 @@ impl Follower {
                 }
                 continue;
             };
+            let is_successful = match queue {
+                Queue::Backlog => self.store_download(id, body).await,
+                Queue::Recent | Queue::Awaited => self.publish_download(id, body).await,
+            };
             // On a full disk, the backlog would be downloaded and evicted without end.
-            if !self.store_download(id, body).await && queue != Queue::Awaited {
+            if !is_successful && queue != Queue::Awaited {
                 sleep(retry_delay).await;
             }
         }

@@ -2,7 +2,6 @@
 
 mod database;
 mod origin;
-mod prefix_list;
 mod tags;
 
 use std::collections::BTreeMap;
@@ -12,11 +11,12 @@ use anyhow::{Context, ensure};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use sodalis_host::{ListKind, read_prefix_list};
 
 use self::database::{Database, decode_record};
 pub use self::origin::{Asn, Country, Origin};
-use self::prefix_list::read_prefix_list;
 use self::tags::{MAX_TAG_COUNT, TagIndex, TagMask};
+use crate::canonicalize_prefix;
 
 const MAX_DATABASE_COUNT: usize = 4;
 const MAX_TAG_LENGTH: usize = 40;
@@ -130,7 +130,9 @@ impl Enrichment {
         for (name, paths) in &settings.tags {
             let list = lists.entry(name.clone()).or_default();
             for path in paths.as_slice() {
-                list.extend(read_prefix_list(path).context(format!("enrichment.tags.{name}"))?);
+                let prefixes = read_prefix_list(path, ListKind::Annotated)
+                    .context(format!("enrichment.tags.{name}"))?;
+                list.extend(prefixes.iter().map(|prefix| canonicalize_prefix(prefix.trunc())));
             }
         }
         Ok(Self { settings: settings.clone(), databases, tags: TagIndex::new(lists) })

@@ -13,5 +13,5 @@ pub(super) use impact::BlocklistImpact;
 pub(super) use outputs::OutputHealth;
 pub use outputs::withdraw_entries;
 pub use policy::Policy;
-pub(super) use service::BlocklistService;
+pub(super) use service::{BlocklistService, ListingTarget};
 pub(super) use versions::{BlocklistVersion, Readiness};

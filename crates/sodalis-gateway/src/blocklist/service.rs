@@ -39,7 +39,7 @@ pub struct BlocklistService {
     pub(super) gateway: Arc<Gateway>,
     pub(super) intake: Intake,
     /// That of the last start or reload. The list follows it after a delay.
-    next_policy: watch::Sender<Arc<Policy>>,
+    pub(super) next_policy: watch::Sender<Arc<Policy>>,
     pub selections: Arc<Selections>,
     allowlist: Allowlist,
     expiry_checked: Notify,
@@ -56,12 +56,22 @@ pub struct BlocklistService {
     stale_gauge: Gauge,
 }
 
+/// The listings that take a reader's results.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ListingTarget {
+    Current,
+    /// Those that a reload builds from all unexpired results.
+    Successor,
+}
+
 #[derive(Default)]
 struct State {
     listings: Listings,
     policy: Arc<Policy>,
-    /// After a reload that needs other listings, it takes the results, until it has all of them and
-    /// replaces this state. Meanwhile this one still applies expiries and the allowlist.
+    /// Whether `include_prefixes` has been set for every result in `listings`.
+    has_prefixes: bool,
+    /// After a reload that needs other listings, it takes the unexpired results, and then replaces
+    /// this state. That may wait for the disk, so this one follows the policy and new results meanwhile.
     successor: Option<Box<State>>,
     /// The entries before the start, which win the ties of the next list.
     restored_prefixes: Option<Vec<IpNet>>,
@@ -84,12 +94,17 @@ struct State {
 }
 
 impl State {
-    /// Returns the state that takes the results.
-    fn get_newest(&mut self) -> &mut Self {
-        match self.successor {
-            Some(ref mut successor) => successor,
-            None => self,
-        }
+    fn new(policy: Arc<Policy>) -> Self {
+        Self { has_prefixes: policy.settings.include_prefixes, policy, ..Self::default() }
+    }
+
+    /// Returns the state of `target`, unless that has read `epoch` already.
+    fn find_recipient(&mut self, target: ListingTarget, epoch: Epoch) -> Option<&mut Self> {
+        let state = match target {
+            ListingTarget::Current => self,
+            ListingTarget::Successor => self.successor.as_mut()?,
+        };
+        (state.newest_epoch < Some(epoch)).then_some(state)
     }
 }
 
@@ -113,7 +128,7 @@ impl BlocklistService {
             outputs: OutputMonitor::new(&settings.outputs, registry),
             allowlist,
             selections: Arc::default(),
-            state: Arc::new(State { policy: policy.clone(), ..State::default() }.into()),
+            state: Arc::new(State::new(policy.clone()).into()),
             current: watch::Sender::new(None),
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
             next_policy: watch::Sender::new(policy),
@@ -149,7 +164,10 @@ impl BlocklistService {
     /// Returns once the list follows from the last [`Self::replace_policy`], or if there is no list.
     pub async fn wait_for_next_policy(&self) {
         let mut versions = self.follow_versions();
-        while !Arc::ptr_eq(&self.get_policy(), &self.get_next_policy()) {
+        let is_outdated = |version: &BlocklistVersion| {
+            version.is_rebuilding || !Arc::ptr_eq(&version.policy, &self.get_next_policy())
+        };
+        while self.current.borrow().as_ref().is_some_and(is_outdated) {
             versions.wait_for_next().await;
         }
     }
@@ -160,16 +178,23 @@ impl BlocklistService {
         loop {
             let mut state = self.lock_state().await;
             let policy = policies.borrow_and_update().clone();
-            if !state.get_newest().policy.settings.has_same_listings(&policy.settings) {
-                return state.successor = Some(Box::new(State { policy, ..State::default() }));
+            let needs_rebuild = !state.policy.settings.has_same_listings(&policy.settings);
+            match &mut state.successor {
+                successor if needs_rebuild => *successor = Some(State::new(policy.clone()).into()),
+                Some(successor) => successor.policy = policy.clone(),
+                None => {}
             }
-            let previous = std::mem::replace(&mut state.get_newest().policy, policy);
-            if Arc::ptr_eq(&previous, &state.get_newest().policy) {
+            state.has_prefixes &= policy.settings.include_prefixes;
+            let previous = std::mem::replace(&mut state.policy, policy);
+            if Arc::ptr_eq(&previous, &state.policy) {
                 drop(state);
             } else {
                 self.publish_changes(state).await;
             }
             drop(previous);
+            if needs_rebuild {
+                return;
+            }
             // The sender lives as long as `self`.
             let _ = policies.changed().await;
         }
@@ -244,12 +269,12 @@ impl BlocklistService {
     }
 
     /// Adds the next result. It takes effect at the next [`Self::publish_results`].
-    pub async fn add_result(&self, result: Arc<EpochResult>) {
+    pub async fn add_result(&self, target: ListingTarget, result: Arc<EpochResult>) {
         let mut state = self.lock_state().await;
         let window_start = self.get_window_start(result.epoch);
         let slow_epoch_count = self.count_slow_scan_epochs(result.epoch);
         let add_sources = move || {
-            let state = state.get_newest();
+            let Some(state) = state.find_recipient(target, result.epoch) else { return };
             state.newest_epoch = Some(result.epoch);
             if result.status == Status::Published {
                 state.newest_published_epoch = Some(result.epoch);
@@ -269,16 +294,15 @@ impl BlocklistService {
     }
 
     /// Makes the list stale for as long as the sources of `epoch` would have been listed.
-    pub async fn skip_epoch(&self, epoch: Epoch) {
-        let mut state = self.lock_state().await;
-        let state = state.get_newest();
-        (state.newest_epoch, state.missing_epoch) = (Some(epoch), Some(epoch));
+    pub async fn skip_epoch(&self, target: ListingTarget, epoch: Epoch) {
+        if let Some(state) = self.lock_state().await.find_recipient(target, epoch) {
+            (state.newest_epoch, state.missing_epoch) = (Some(epoch), Some(epoch));
+        }
     }
 
     /// Takes the entries before the start.
     pub async fn restore_first_epochs(&self, entries: &[StoredEntry]) {
         let mut state = self.lock_state().await;
-        let state = state.get_newest();
         self.restore_into(&mut state.listings, entries);
         state.restored_prefixes = Some(entries.iter().map(|entry| entry.prefix).collect());
     }
@@ -291,20 +315,31 @@ impl BlocklistService {
         });
     }
 
+    /// Replaces the listings by their successor, unless that lacks one of their epochs. Returns
+    /// whether the rebuild has ended.
+    pub async fn adopt_successor(&self) -> bool {
+        let mut state = self.lock_state().await;
+        let newest_epoch = state.newest_epoch;
+        let Some(mut successor) = state.successor.take_if(|it| it.newest_epoch >= newest_epoch)
+        else {
+            return state.successor.is_none();
+        };
+        let previous = self.get_blocklist().unwrap_or_default();
+        let entries = previous.entries.iter().map(|entry| StoredEntry {
+            prefix: entry.prefix,
+            first_epoch: entry.first_epoch,
+            expiry_second: entry.expires.as_second(),
+        });
+        self.restore_into(&mut successor.listings, &Vec::from_iter(entries));
+        let resumption = std::mem::take(&mut state.resumption);
+        *state = State { readiness: state.readiness, resumption, ..*successor };
+        self.publish_if_outdated(state).await;
+        true
+    }
+
     /// Called when every result in the ledger has been added, so that no partial list is served.
     pub async fn publish_results(&self, readiness: Readiness) {
         let mut state = self.lock_state().await;
-        if let Some(mut successor) = state.successor.take() {
-            let previous = self.get_blocklist().unwrap_or_default();
-            let entries = previous.entries.iter().map(|entry| StoredEntry {
-                prefix: entry.prefix,
-                first_epoch: entry.first_epoch,
-                expiry_second: entry.expires.as_second(),
-            });
-            self.restore_into(&mut successor.listings, &Vec::from_iter(entries));
-            let resumption = std::mem::take(&mut state.resumption);
-            *state = State { readiness: state.readiness, resumption, ..*successor };
-        }
         state.readiness = state.readiness.max(readiness);
         state.valid_millis = 0..0;
         self.publish_if_outdated(state).await;
@@ -459,7 +494,8 @@ impl BlocklistService {
                     None => Box::new(previous.list_prefixes()),
                 };
             let listings =
-                state.listings.list_unexpired(first_unexpired_epoch, settings.min_members);
+                (state.listings.list_unexpired(first_unexpired_epoch, settings.min_members))
+                    .filter(|listing| state.has_prefixes || listing.is_host());
             let mut blocklist =
                 Blocklist::from_listings(listings, current, &protected, settings, |epoch| {
                     get_time_after(epoch, 0)
@@ -522,6 +558,7 @@ impl BlocklistService {
                 blocklist,
                 policy,
                 readiness,
+                is_rebuilding: state.successor.is_some(),
                 epochs,
             }));
         }

@@ -27,6 +27,8 @@ pub struct BlocklistVersion {
     /// The one from which `blocklist` follows.
     pub policy: Arc<Policy>,
     pub readiness: Readiness,
+    /// Whether it may lack entries that `policy` finds only by reading the results again.
+    pub is_rebuilding: bool,
     /// The unexpired epochs that have been read. All before its end have been read or have expired.
     pub epochs: Range<Epoch>,
 }

@@ -4,18 +4,23 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::task::Poll;
 
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{FutureExt, StreamExt, stream};
 use rand::distr::{Alphanumeric, SampleString};
 use sodalis_host::{Disk, write_durably};
 use subtle::ConstantTimeEq;
+use tokio::sync::watch;
 use zeroize::Zeroizing;
 
+use super::api::Api;
 use super::error::ApiError;
 use crate::config::{DEFAULT_TOKEN_FILE, GatewayConfig};
 
@@ -73,6 +78,10 @@ impl ApiTokens {
         );
         Ok(Some(Self { full, read_only }))
     }
+
+    fn accepts_secret(&self, secret: &[u8]) -> bool {
+        self.full.matches_secret(secret) | self.read_only.matches_secret(secret)
+    }
 }
 
 impl ApiToken {
@@ -110,24 +119,30 @@ fn find_secret(request: &Request) -> Option<Vec<u8>> {
 
 /// Requires a token. Without any, the server is on loopback, and requires a loopback `Host`: a web
 /// page could otherwise read the API through a DNS name that it rebinds to 127.0.0.1.
-pub async fn check_access(
-    State(tokens): State<Option<Arc<ApiTokens>>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let secret = find_secret(&request).unwrap_or_default();
+pub async fn check_access(State(api): State<Api>, request: Request, next: Next) -> Response {
+    let secret = Zeroizing::new(find_secret(&request).unwrap_or_default());
+    let replacements = api.views.reloader.api_tokens.subscribe();
+    let tokens = replacements.borrow().clone();
+    let is_reload = request.method() == Method::POST && request.uri().path() == "/v1/reload";
     match tokens {
         _ if request.uri().path() == "/healthz" => next.run(request).await,
+        Some(tokens)
+            if is_reload
+                && !tokens.full.matches_secret(&secret)
+                && is_next_token(&api, &secret).await =>
+        {
+            next.run(request).await
+        }
         Some(tokens) if tokens.read_only.matches_secret(&secret) => {
             if request.method().is_safe() {
-                return next.run(request).await;
+                return abort_at_revocation(next.run(request).await, secret, replacements);
             }
             let cause = "this token is read-only; changes need the one in api_token_file";
             ApiError(StatusCode::FORBIDDEN, cause.to_owned()).into_response()
         }
         Some(tokens) if !tokens.full.matches_secret(&secret) => {
             let cause = "send 'Authorization: Bearer TOKEN'; the token is in api_token_file, by \
-                         default api-token in data_directory";
+                         default api-token in data_directory, and a new one needs a reload";
             let error = ApiError(StatusCode::UNAUTHORIZED, cause.to_owned());
             // Some firewalls send Basic credentials only after that challenge. On the dashboard's
             // paths, it would make the browser ask for a password.
@@ -141,8 +156,46 @@ pub async fn check_access(
             let cause = "without a token, Host must be localhost or a loopback address";
             ApiError(StatusCode::FORBIDDEN, cause.to_owned()).into_response()
         }
-        _ => next.run(request).await,
+        _ => abort_at_revocation(next.run(request).await, secret, replacements),
     }
+}
+
+/// Returns whether a reload would make `secret` the full token. `sodalis reload` knows no other.
+async fn is_next_token(api: &Api, secret: &[u8]) -> bool {
+    let (views, guard) = (api.views.clone(), api.token_lock.clone().lock_owned().await);
+    let read_token = move || {
+        let (_guard, start_config) = (guard, &views.reloader.start_config);
+        let config = GatewayConfig::read_file(&start_config.path).ok();
+        let path = config.and_then(|it| it.find_token_path()).or(start_config.find_token_path());
+        ApiToken::read_file(&path?).ok()
+    };
+    let token = api.main_runtime.spawn_blocking(read_token).await;
+    token.is_ok_and(|token| token.is_some_and(|token| token.matches_secret(secret)))
+}
+
+/// Makes a streamed body fail once a reload has replaced `secret`, because a stream may never end.
+fn abort_at_revocation(
+    response: Response,
+    secret: Zeroizing<Vec<u8>>,
+    mut tokens: watch::Receiver<Option<Arc<ApiTokens>>>,
+) -> Response {
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    let revocation = async move {
+        let is_revoked = |tokens: &Option<Arc<ApiTokens>>| {
+            tokens.as_ref().is_some_and(|it| !it.accepts_secret(&secret))
+        };
+        drop(tokens.wait_for(is_revoked).await);
+    };
+    let mut revocation = Box::pin(revocation.fuse());
+    response.map(|body| {
+        let mut chunks = Box::pin(body.into_data_stream());
+        Body::from_stream(stream::poll_fn(move |context| match revocation.as_mut().poll(context) {
+            Poll::Ready(()) => Poll::Ready(Some(Err(axum::Error::new("the token was replaced")))),
+            Poll::Pending => chunks.poll_next_unpin(context),
+        }))
+    })
 }
 
 fn has_loopback_host(headers: &HeaderMap) -> bool {

@@ -33,4 +33,8 @@ pub(super) struct Api {
     pub lookup_lock: Arc<tokio::sync::Mutex<()>>,
     /// Admits one snapshot at a time, because each has a thread and keeps old pages in use.
     pub snapshot_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Admits one read of the token file at a time, because any client can cause one.
+    pub token_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Runs reloads, which must not wait behind requests for a disk that hangs.
+    pub main_runtime: tokio::runtime::Handle,
 }

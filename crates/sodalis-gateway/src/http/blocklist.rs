@@ -218,8 +218,9 @@ pub async fn search_entries(
     FilteredQuery(filter, page): FilteredQuery<PageQuery>,
 ) -> ApiResult<Json<EntryPage>> {
     let blocklist = api.load_known_blocklist().await?;
-    let candidates = filter.select_range(&blocklist.entries, |entry| entry.prefix);
-    let (match_count, entries) = page.select_page(candidates, |entry| {
+    let candidates =
+        filter.range.map_or((&blocklist.entries).into(), |range| blocklist.find_overlapping(range));
+    let (match_count, entries) = page.select_page(&candidates, |entry| {
         filter.policy.matches_entry(entry).then_some(entry.evidence)
     })?;
     Ok(Json(EntryPage {

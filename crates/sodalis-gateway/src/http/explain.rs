@@ -231,7 +231,8 @@ async fn describe_policy(views: &MaterializedViews, host: IpNet) -> AppliedPolic
     let mut protections = service.list_protections(&policy, &allowlist);
     protections.retain(|protection| overlaps_host(protection.prefix));
     let blocklist = service.get_blocklist();
-    let entries = blocklist.as_ref().map_or(&[][..], |blocklist| blocklist.find_overlapping(host));
+    let entries =
+        blocklist.as_ref().map(|it| it.find_overlapping(host).into_owned()).unwrap_or_default();
     let is_enforcing = |output: &&OutputSettings| {
         (blocklist.as_ref().zip(output.resolve_policy().ok())).is_some_and(|(blocklist, policy)| {
             let selected = service.select_entries(&policy, blocklist);
@@ -243,7 +244,7 @@ async fn describe_policy(views: &MaterializedViews, host: IpNet) -> AppliedPolic
         enforcing_outputs: enforcing_outputs.map(|output| output.path.clone()).collect(),
         entry_count: entries.len(),
         entries: entries.iter().take(MAX_ENTRY_COUNT).copied().collect(),
-        entry: blocklist.as_ref().and_then(|blocklist| blocklist.find_entry(host)).cloned(),
+        entry: blocklist.as_ref().and_then(|blocklist| blocklist.find_entry(host)),
         blocklist: blocklist.map(|blocklist| blocklist.summary.clone()),
         protections,
         allowlist,

@@ -72,8 +72,11 @@ pub async fn serve_api(
     monitoring: Router,
     tokens: Option<ApiTokens>,
 ) -> std::io::Result<()> {
+    views.reloader.api_tokens.send_replace(tokens.map(Arc::new));
     let api = Api {
         views,
+        token_lock: Default::default(),
+        main_runtime: tokio::runtime::Handle::current(),
         budget: Default::default(),
         documents: Default::default(),
         renderings: Default::default(),
@@ -129,9 +132,9 @@ pub async fn serve_api(
         .route("/v1/decisions", get(bouncers::list_decisions))
         .route("/v1/decisions/stream", get(bouncers::stream_decisions))
         .route_layer(from_fn(preconditions::check_preconditions))
-        .with_state(api)
+        .with_state(api.clone())
         .merge(monitoring)
-        .route_layer(from_fn_with_state(tokens.map(Arc::new), access::check_access))
+        .route_layer(from_fn_with_state(api, access::check_access))
         .route_layer(map_response(forbid_caching))
         .merge(assets::create_asset_router());
     let listener = listener.into_std()?;

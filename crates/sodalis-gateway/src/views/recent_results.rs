@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::MaterializedViews;
-use crate::blocklist::Readiness;
+use crate::blocklist::{ListingTarget, Readiness};
 use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
 
 /// After a start, the groups have this long to answer before the stored results are served without
@@ -20,67 +20,101 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const OLD_RESULT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OLD_RESULT_TIMEOUT_COUNT: u32 = 5;
 
+/// Gives each result whose sources can still be listed to `target`.
+struct ListingReader<'a> {
+    views: &'a MaterializedViews,
+    target: ListingTarget,
+    cursor: EntryCursor,
+    /// The next epoch of the window. An entry of a later one follows a gap in the ledger.
+    next_epoch: Epoch,
+    timeout_count: u32,
+}
+
+impl<'a> ListingReader<'a> {
+    fn new(views: &'a MaterializedViews, target: ListingTarget) -> Self {
+        let next_epoch = views.get_window_start();
+        let first_epoch = views.blocklist.get_slow_window_start(next_epoch);
+        let cursor = EntryCursor::new(&views.gateway.ledger, first_epoch);
+        Self { views, target, cursor, next_epoch, timeout_count: 0 }
+    }
+
+    /// Decodes only what the blocklist needs: in an outbreak, most sources have no host.
+    async fn add_next_result(&mut self) {
+        let (views, target, entry) = (self.views, self.target, self.cursor.wait_for_next().await);
+        let blocklist = &views.blocklist;
+        let load = || {
+            let includes_hostless = blocklist.get_next_policy().settings.include_prefixes;
+            views.gateway.load_sources(&entry, includes_hostless)
+        };
+        let window_start = views.get_window_start();
+        if entry.epoch < window_start {
+            if entry.epoch >= blocklist.get_slow_window_start(window_start)
+                && self.timeout_count < MAX_OLD_RESULT_TIMEOUT_COUNT
+            {
+                match timeout(OLD_RESULT_TIMEOUT, load()).await {
+                    Ok(Ok(result)) => {
+                        blocklist.add_result(target, result).await;
+                        self.next_epoch = self.next_epoch.max(entry.epoch + 1);
+                    }
+                    Ok(Err(error)) => tracing::debug!("slow scanners are missing: {error}"),
+                    Err(_) => self.timeout_count += 1,
+                }
+            }
+            return;
+        }
+        if let Some(skipped) = entry.epoch.get_previous().filter(|&it| it >= self.next_epoch) {
+            blocklist.skip_epoch(target, skipped).await;
+        }
+        let consumer = match target {
+            ListingTarget::Current => "the blocklist",
+            ListingTarget::Successor => "the reload of the blocklist",
+        };
+        match views.wait_in_window(consumer, &entry, load).await {
+            Some(result) => blocklist.add_result(target, result).await,
+            None => blocklist.skip_epoch(target, entry.epoch).await,
+        }
+        (self.next_epoch, self.timeout_count) = (entry.epoch + 1, 0);
+    }
+}
+
 impl MaterializedViews {
     pub(super) async fn follow_recent_results(&self) -> Infallible {
         let _ = timeout(CATCH_UP_TIMEOUT, self.gateway.wait_for_catch_up()).await;
         let (sender, receiver) = watch::channel(Epoch(0));
         tokio::select! {
-            never = self.follow_policies(&sender) => never,
+            never = self.update_listings(&sender) => never,
+            never = self.follow_policies() => never,
             never = self.update_statistics(receiver) => never,
         }
     }
 
     /// Reads the unexpired results again whenever a reloaded policy needs other listings.
-    async fn follow_policies(&self, first_unlisted_epoch: &watch::Sender<Epoch>) -> Infallible {
+    async fn follow_policies(&self) -> Infallible {
+        let mut is_rebuilding = false;
         loop {
-            tokio::select! {
+            is_rebuilding = tokio::select! {
                 biased;
-                () = self.blocklist.apply_policies_until_rebuild() => {}
-                never = self.update_listings(first_unlisted_epoch) => return never,
-            }
+                () = self.blocklist.apply_policies_until_rebuild() => true,
+                () = self.rebuild_listings(), if is_rebuilding => false,
+            };
         }
     }
 
-    /// Decodes only what the blocklist needs: in an outbreak, most sources have no host.
+    async fn rebuild_listings(&self) {
+        let mut reader = ListingReader::new(self, ListingTarget::Successor);
+        while reader.cursor.get_next_epoch() < self.gateway.ledger.get_head().next_epoch
+            || !self.blocklist.adopt_successor().await
+        {
+            reader.add_next_result().await;
+        }
+    }
+
     /// `first_unlisted_epoch` follows the published list.
     async fn update_listings(&self, first_unlisted_epoch: &watch::Sender<Epoch>) -> Infallible {
-        let mut next_epoch = self.get_window_start();
-        let first_epoch = self.blocklist.get_slow_window_start(next_epoch);
-        let (mut cursor, mut timeout_count) =
-            (EntryCursor::new(&self.gateway.ledger, first_epoch), 0);
+        let mut reader = ListingReader::new(self, ListingTarget::Current);
         loop {
-            self.publish_listings(cursor.get_next_epoch(), first_unlisted_epoch).await;
-            let entry = cursor.wait_for_next().await;
-            let load = || {
-                self.gateway.load_sources(
-                    &entry,
-                    self.blocklist.get_next_policy().settings.include_prefixes,
-                )
-            };
-            let window_start = self.get_window_start();
-            if entry.epoch < window_start {
-                if entry.epoch >= self.blocklist.get_slow_window_start(window_start)
-                    && timeout_count < MAX_OLD_RESULT_TIMEOUT_COUNT
-                {
-                    match timeout(OLD_RESULT_TIMEOUT, load()).await {
-                        Ok(Ok(result)) => {
-                            self.blocklist.add_result(result).await;
-                            next_epoch = next_epoch.max(entry.epoch + 1);
-                        }
-                        Ok(Err(error)) => tracing::debug!("slow scanners are missing: {error}"),
-                        Err(_) => timeout_count += 1,
-                    }
-                }
-                continue;
-            }
-            if let Some(skipped) = entry.epoch.get_previous().filter(|&epoch| epoch >= next_epoch) {
-                self.blocklist.skip_epoch(skipped).await;
-            }
-            match self.wait_in_window("the blocklist", &entry, load).await {
-                Some(result) => self.blocklist.add_result(result).await,
-                None => self.blocklist.skip_epoch(entry.epoch).await,
-            }
-            (next_epoch, timeout_count) = (entry.epoch + 1, 0);
+            self.publish_listings(reader.cursor.get_next_epoch(), first_unlisted_epoch).await;
+            reader.add_next_result().await;
         }
     }
 

@@ -14,14 +14,20 @@ use tokio::sync::watch;
 use super::{MaterializedViews, PreparedReceivers};
 use crate::GatewayConfig;
 use crate::blocklist::Policy;
+use crate::http::ApiTokens;
 use crate::metrics::add_metric;
 
 /// With [`CollectorSettings::RELOADABLE_KEYS`]. Every other key needs a restart.
 const RELOADABLE_KEYS: [&str; 6] =
     ["address_space", "unused_space", "detection", "blocklist", "enrichment", "webhooks"];
+const TOKEN_KEYS: [&str; 2] = ["api_token_file", "api_read_token_file"];
+/// The default token files are on the data disk, whose hang must not prevent a reload.
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Reloader {
-    start_config: GatewayConfig,
+    pub start_config: GatewayConfig,
+    /// `None` if the API needs no token.
+    pub api_tokens: watch::Sender<Option<Arc<ApiTokens>>>,
     /// Admits one reload at a time.
     lock: tokio::sync::Mutex<()>,
     collector_settings: watch::Sender<Option<CollectorSettings>>,
@@ -53,6 +59,7 @@ impl Reloader {
         let registry = registry.sub_registry_with_prefix("gateway");
         Self {
             start_config: config.clone(),
+            api_tokens: watch::Sender::new(None),
             lock: Default::default(),
             collector_settings: watch::Sender::new(None),
             status: Default::default(),
@@ -78,7 +85,12 @@ impl MaterializedViews {
     /// Reads the configuration file again, and applies all its reloadable keys or none of them.
     pub async fn reload_config(self: &Arc<Self>) -> ReloadStatus {
         let _guard = self.reloader.lock.lock().await;
-        let result = self.prepare_config().await.map(|prepared| self.apply_config(prepared));
+        let reload = async {
+            let mut prepared = self.prepare_config().await?;
+            prepared.restart_keys.extend(self.replace_tokens(&prepared.config).await?);
+            anyhow::Ok(self.apply_config(prepared))
+        };
+        let result = reload.await;
         sodalis_host::log_reload(result.as_deref());
         let error = result.as_ref().err().map(|error| format!("{error:#}"));
         let restart_keys = result.unwrap_or_default();
@@ -88,11 +100,32 @@ impl MaterializedViews {
         status
     }
 
-    /// Empties the outputs that the next process will not have. Fails if the configuration is
-    /// invalid, or if one of them may still have entries. [`Self::run_tasks`] must have ended.
-    pub async fn prepare_restart(&self) -> anyhow::Result<()> {
-        let config = GatewayConfig::read_file(&self.reloader.start_config.path)?;
-        self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await
+    /// Empties the outputs that neither the next process nor `--withdraw` will know. Fails if the
+    /// configuration is invalid, or if one of them may still have entries. [`Self::run_tasks`] must
+    /// have ended.
+    pub async fn prepare_exit(&self) -> anyhow::Result<()> {
+        match GatewayConfig::read_file(&self.reloader.start_config.path) {
+            Ok(config) => self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await,
+            Err(error) => self.blocklist.withdraw_unexpiring_outputs().await.and(Err(error)),
+        }
+    }
+
+    /// Reads the API's tokens again. Returns their keys if the files do not answer in time.
+    async fn replace_tokens(&self, config: &GatewayConfig) -> anyhow::Result<Vec<String>> {
+        // Only a restart changes whether the API needs a token.
+        let start_config = &self.reloader.start_config;
+        let mut token_config = start_config.clone();
+        if !config.allow_unauthenticated_api {
+            token_config.api_token_file = config.api_token_file.clone();
+            token_config.api_read_token_file = config.api_read_token_file.clone();
+        }
+        let (host, disk) = (&self.gateway.host, self.gateway.host.get_disk());
+        let load = host.run_blocking(move || ApiTokens::load_or_create(&token_config, &*disk));
+        let Ok(tokens) = tokio::time::timeout(TOKEN_TIMEOUT, load).await else {
+            return Ok(TOKEN_KEYS.map(String::from).into());
+        };
+        self.reloader.api_tokens.send_replace(tokens?.map(Arc::new));
+        Ok(Vec::new())
     }
 
     async fn prepare_config(self: &Arc<Self>) -> anyhow::Result<PreparedConfig> {
@@ -116,7 +149,8 @@ impl MaterializedViews {
             config.check_output_paths()?;
             (config.blocklist)
                 .check_member_bands_at(&gateway.get_consortium(), gateway.get_current_epoch())?;
-            let keys = [&RELOADABLE_KEYS[..], &CollectorSettings::RELOADABLE_KEYS].concat();
+            let keys =
+                [&RELOADABLE_KEYS[..], &TOKEN_KEYS, &CollectorSettings::RELOADABLE_KEYS].concat();
             Ok(PreparedConfig {
                 restart_keys: sodalis_host::list_changed_keys(start_config, &config, &keys)?,
                 collector: collectors.map(|(old, new)| old.merge_reloaded(new)).transpose()?,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use sodalis_blocklist::parse_prefix;
-use sodalis_host::{read_list_file, split_list};
+use sodalis_host::{ListKind, is_mask, read_prefix_list, split_list};
 
 #[derive(clap::Args)]
 pub struct PrefixArguments {
@@ -48,10 +48,15 @@ pub fn read_prefix_option(name: &str, values: &[String]) -> anyhow::Result<Vec<I
 }
 
 fn parse_list(text: &str) -> anyhow::Result<Vec<IpNet>> {
-    split_list(text).map(parse_prefix).collect()
+    let parse_word = |word: &str| {
+        ensure!(!word.parse().is_ok_and(is_mask), "{word} is a mask; write ADDRESS/LENGTH");
+        parse_prefix(word)
+    };
+    split_list(text).map(parse_word).collect()
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Vec<IpNet>> {
-    let prefixes = read_list_file(path)?.into_iter().map(|entry| parse_prefix(&entry));
+    let prefixes = read_prefix_list(path, ListKind::Plain)?;
+    let prefixes = prefixes.iter().map(|prefix| parse_prefix(&prefix.to_string()));
     prefixes.collect::<Result<_, _>>().with_context(|| format!("invalid {}", path.display()))
 }

@@ -1,13 +1,15 @@
 //! Outputs and a data directory on a disk that hangs.
 
-use std::fs::File;
+use std::fs::{DirEntry, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::symlink;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
+use std::time::Duration;
 
 use nix::fcntl::{OFlag, open};
 use nix::sys::stat::Mode;
+use sodalis_protocol::Epoch;
 
 use crate::outputs::wait_for_file;
 use crate::support::*;
@@ -85,5 +87,55 @@ fn list_and_bans_follow_the_results_while_their_writes_hang() {
             reader
         });
         outcome.unwrap_or_else(|panic| resume_unwind(panic));
+    });
+}
+
+/// Replaces the stored findings of `epoch` by a FIFO during `inspect`, so that each read of them hangs.
+fn inspect_hung_result(gateway: &TestGateway, epoch: Epoch, inspect: impl FnOnce()) {
+    let mut files = gateway.get_path("data/ledger/bodies-v1").read_dir().unwrap().flatten();
+    let is_body =
+        |file: &DirEntry| file.file_name().to_string_lossy().starts_with(&format!("{epoch}-"));
+    let path = files.find(is_body).unwrap().path();
+    let [original, fifo] = ["original", "fifo"].map(|name| gateway.get_path(name));
+    std::fs::rename(&path, &original).unwrap();
+    nix::unistd::mkfifo(&fifo, Mode::S_IRWXU).unwrap();
+    symlink(&fifo, &path).unwrap();
+    let outcome = catch_unwind(AssertUnwindSafe(inspect));
+    std::fs::rename(&original, &path).unwrap();
+    // The blocked reads end without data.
+    drop(File::options().read(true).write(true).open(&fifo).unwrap());
+    outcome.unwrap_or_else(|panic| resume_unwind(panic));
+}
+
+/// Publishes more results than the ledger caches, and returns the first epoch.
+fn publish_uncached_result(gateway: &TestGateway) -> Epoch {
+    let epoch = gateway.publish_sources(create_scanners(1));
+    (0..10).for_each(|_| _ = gateway.publish_sources(create_scanners(1)));
+    gateway.wait_for_store();
+    epoch
+}
+
+/// Sends a request, and abandons it after a moment.
+fn abandon_request(gateway: &TestGateway, method: &str, path: &str) {
+    let config =
+        ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(1)));
+    let request =
+        ureq::http::Request::builder().method(method).uri(format!("{}{path}", gateway.url));
+    let request = request.header("X-Api-Key", &gateway.token).body(()).unwrap();
+    let result = config.build().new_agent().run(request);
+    assert!(matches!(result, Err(ureq::Error::Timeout(_))), "{path}: {result:?}");
+}
+
+#[test]
+fn list_follows_the_results_and_the_policy_while_a_reload_waits_for_a_stored_result() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    inspect_hung_result(&gateway, publish_uncached_result(&gateway), || {
+        gateway.write_settings("blocklist.expiry_seconds = 900");
+        abandon_request(&gateway, "POST", "/v1/reload");
+        gateway.publish_sources(create_scanners(2));
+        assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.1.1/32"]);
+        wait_until("the list is a dry run", || {
+            (gateway.fetch_json("/v1/blocklist")["enforce"] == false).then_some(())
+        });
     });
 }

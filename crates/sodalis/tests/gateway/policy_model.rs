@@ -98,10 +98,8 @@ impl Policy {
         }
         let is_exempt =
             |prefix: &IpNet| allowlist.iter().any(|it| it.contains(prefix) || prefix.contains(it));
-        let create_entry = |(host, releases): (IpNet, Vec<Release>)| {
-            releases.iter().find(|release| release.min_members >= self.min_members)?;
-            let source = self.includes_prefixes.then(|| releases[0].create_source().prefix);
-            let prefix = source.into_iter().chain([host]).find(|prefix| !is_exempt(prefix))?;
+        let create_entry = |prefix: IpNet, host: IpNet, releases: &[Release]| {
+            releases.iter().find(|it| it.min_members >= self.min_members && !is_exempt(&prefix))?;
             let get_kind = |release: &Release| match release.behavior {
                 Behavior::Scan => Some("scan"),
                 // Only the source has that kind, because the host has no role.
@@ -121,7 +119,19 @@ impl Policy {
             };
             Some((prefix, Entry { action, kinds }))
         };
-        releases.into_iter().filter_map(create_entry).collect()
+        let get_rank = |entry: &Entry| {
+            ["block", "rate_limit", "monitor"].iter().position(|it| *it == entry.action)
+        };
+        let create_entries = |(host, releases): (IpNet, Vec<Release>)| {
+            let source = self.includes_prefixes.then(|| releases[0].create_source().prefix);
+            let source = source.and_then(|prefix| create_entry(prefix, host, &releases));
+            // A host is listed beside its source only if its own action is stricter.
+            let host = create_entry(host, host, &releases).filter(|(_, host)| {
+                source.as_ref().is_none_or(|(_, source)| get_rank(host) < get_rank(source))
+            });
+            source.into_iter().chain(host)
+        };
+        releases.into_iter().flat_map(create_entries).collect()
     }
 
     fn select_for_output(&self, entries: &BTreeMap<IpNet, Entry>, format: &str) -> BTreeSet<IpNet> {

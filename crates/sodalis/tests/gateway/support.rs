@@ -174,6 +174,11 @@ impl TestGateway {
         self.run_command("reload").unwrap()
     }
 
+    /// Runs the last step of a process that ends. The gateway's list must not change afterwards.
+    pub fn prepare_exit(&self) -> anyhow::Result<()> {
+        self.runtime.block_on(self.views.prepare_exit())
+    }
+
     pub fn wait_for_store(&self) {
         let published_epoch = Epoch(self.published_epoch.load(Ordering::Relaxed));
         wait_until("the store has every result", || {

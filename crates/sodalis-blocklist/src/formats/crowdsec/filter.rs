@@ -74,14 +74,15 @@ impl DecisionFilter {
             && match_any_item(&self.scenarios_not_containing, is_substring) != Some(true)
     }
 
-    pub(super) fn select_by_address<'a>(
+    pub(super) fn select_by_address(
         &self,
-        blocklist: &'a Blocklist,
-    ) -> impl Iterator<Item = &'a BlocklistEntry> {
+        blocklist: &Blocklist,
+    ) -> impl Iterator<Item = BlocklistEntry> {
         let Self { range, value, contains, .. } = *self;
         let searched = range.or(value.flatten());
-        let entries = searched.map_or(&blocklist.entries[..], |it| blocklist.find_overlapping(it));
-        entries.iter().filter(move |entry| {
+        let entries =
+            searched.map_or((&blocklist.entries).into(), |it| blocklist.find_overlapping(it));
+        (0..entries.len()).map(move |index| entries[index]).filter(move |entry| {
             value.is_none_or(|value| value == Some(entry.prefix))
                 && range.is_none_or(|range| match contains {
                     true => entry.prefix.contains(&range),

@@ -82,10 +82,10 @@ impl Blocklist {
                     && filter.matches_scenario(is_flood(entry))
             })
         };
-        let create_decision = |entry: &BlocklistEntry| {
+        let create_decision = |entry: BlocklistEntry| {
             Decision::new(
                 entry.prefix,
-                is_flood(entry),
+                is_flood(&entry),
                 count_remaining_seconds(entry.expires, now),
             )
         };

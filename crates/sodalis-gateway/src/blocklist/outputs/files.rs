@@ -1,8 +1,8 @@
 //! Writes an output's file, and runs the command that loads it.
 
-use std::fs::OpenOptions;
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -31,18 +31,31 @@ pub fn write_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     Ok(file.persist(path).map(drop)?)
 }
 
-/// Unlike [`write_file`], it is not atomic, and needs no free space for shorter `contents`.
+/// Unlike [`write_file`], it is not atomic, and needs no free space for shorter `contents`. If longer
+/// ones do not fit, the file is unchanged.
 pub fn overwrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).open(path)?;
+    let length = file.metadata()?.len();
+    // Every format allows empty lines at its end.
+    let padding = vec![b'\n'; contents.len().saturating_sub(length as usize)];
+    if let Err(error) = file.write_all_at(&padding, length) {
+        return file.set_len(length).and(Err(error));
+    }
     file.write_all(contents)?;
     file.set_len(contents.len() as u64)?;
     file.sync_all()
 }
 
-/// Returns the addresses and prefixes in an output of any format, in ascending order. A file that
-/// cannot be read has none.
-pub fn read_prefixes(path: &Path) -> Vec<IpNet> {
-    let text = std::fs::read_to_string(path).unwrap_or_default();
+/// Returns the bytes that the file has when it is opened.
+pub fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut file = File::open(path)?;
+    let mut contents = vec![0; file.metadata()?.len() as usize];
+    file.read_exact(&mut contents).map(|()| contents)
+}
+
+/// Returns the addresses and prefixes in an output of any format, in ascending order.
+pub fn list_prefixes(contents: &[u8]) -> Vec<IpNet> {
+    let text = String::from_utf8_lossy(contents);
     let words = text.split(|it: char| !it.is_ascii_hexdigit() && !".:/".contains(it));
     let candidates = words.filter(|word| word.contains(['.', ':']));
     let mut prefixes = Vec::from_iter(candidates.filter_map(|word| parse_prefix(word).ok()));

@@ -3,6 +3,7 @@
 mod complete_file;
 mod files;
 mod health;
+mod in_place;
 mod nftables;
 mod withdrawal;
 
@@ -17,20 +18,22 @@ use anyhow::anyhow;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sodalis_blocklist::{Blocklist, BlocklistSummary, OutputPolicy, OutputSettings};
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use self::complete_file::CompleteFile;
-use self::files::read_prefixes;
+use self::files::{list_prefixes, overwrite_file, read_file};
 pub use self::health::{OutputHealth, OutputMonitor};
 use self::nftables::NftablesLoader;
 use self::withdrawal::create_unknown_list;
 pub use self::withdrawal::withdraw_entries;
-use super::{BlocklistService, BlocklistVersion, Readiness};
+use super::versions::BlocklistVersions;
+use super::{BlocklistService, BlocklistVersion, Policy, Readiness};
 
 /// An update that takes longer, as on a disk that hangs, is reported as failed and still awaited.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// An output that a start has made a dry run waits this long for the list, and is then emptied.
+/// An output that is removed or a dry run waits this long for the first list, and is then emptied.
 const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(4);
 /// An output may have been removed because it no longer works, so emptying it is not retried forever.
 const MAX_REMOVAL_ATTEMPT_COUNT: usize = 12;
@@ -52,45 +55,86 @@ impl Loader<'_> {
 impl BlocklistService {
     /// Runs one task for each path. A reload interrupts none of them, and none shares its file.
     pub async fn update_outputs(&self) -> Infallible {
+        let table_changes = watch::Sender::new(());
         let (mut versions, mut tasks) = (self.follow_versions(), FuturesUnordered::new());
-        let mut active_paths = BTreeSet::new();
+        let (mut policies, mut active_paths) = (self.next_policy.subscribe(), BTreeSet::new());
         loop {
             for output in &self.get_policy().settings.outputs {
                 if active_paths.insert(output.path.clone()) {
-                    tasks.push(self.follow_blocklist(output.clone()));
+                    tasks.push(self.follow_blocklist(output.clone(), &table_changes));
                 }
             }
             tokio::select! {
                 _ = versions.wait_for_next() => {}
+                _ = policies.changed() => {}
                 Some(path) = tasks.next() => drop(active_paths.remove(&path)),
             }
         }
     }
 
+    /// Returns the next version of the list. Before the first, it returns an empty one if the output
+    /// at `path` must not keep the entries of an earlier process.
+    async fn wait_for_first_version(
+        &self,
+        versions: &mut BlocklistVersions,
+        path: &Path,
+    ) -> BlocklistVersion {
+        let is_enforced = |Policy { settings, .. }: &Policy| {
+            let output = settings.outputs.iter().find(|output| output.path == path);
+            output.is_some_and(|output| output.policy.enforce.unwrap_or(settings.enforce))
+        };
+        let (mut policies, readiness) = (self.next_policy.subscribe(), Readiness::Loading);
+        let wait_for_dry_run = async {
+            loop {
+                drop(policies.wait_for(|policy| !is_enforced(policy)).await);
+                sleep(DRY_RUN_TIMEOUT).await;
+                if let Some(policy) = Some(self.get_next_policy()).filter(|it| !is_enforced(it)) {
+                    return policy;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            version = versions.wait_for_readiness(readiness) => version,
+            policy = wait_for_dry_run => BlocklistVersion {
+                blocklist: Arc::new(create_unknown_list(&policy.settings)),
+                policy,
+                readiness,
+                is_rebuilding: false,
+                epochs: Default::default(),
+            },
+        }
+    }
+
     /// Returns the path once a reload has removed `output`, or has changed more than its `policy`.
-    async fn follow_blocklist(&self, output: OutputSettings) -> PathBuf {
+    /// `table_changes` announces each removal of an nftables output, which may have emptied the
+    /// table of another.
+    async fn follow_blocklist(
+        &self,
+        output: OutputSettings,
+        table_changes: &watch::Sender<()>,
+    ) -> PathBuf {
+        let mut removals = table_changes.subscribe();
         let (mut versions, file) = (self.follow_versions(), CompleteFile::new(self, &output));
         let mut loader = match output.loads_nftables() {
             true => Loader::Nftables(Box::new(NftablesLoader::new(file))),
             false => Loader::CompleteFile(file),
         };
-        let (policy, readiness) = (self.get_policy(), Readiness::Loading);
-        let mut version =
-            match timeout(DRY_RUN_TIMEOUT, versions.wait_for_readiness(readiness)).await {
-                Ok(version) => version,
-                Err(_) if output.policy.enforce.unwrap_or(policy.settings.enforce) => {
-                    versions.wait_for_readiness(readiness).await
-                }
-                Err(_) => {
-                    let blocklist = Arc::new(create_unknown_list(&policy.settings));
-                    BlocklistVersion { blocklist, policy, readiness, epochs: Default::default() }
-                }
-            };
+        let mut version = self.wait_for_first_version(&mut versions, &output.path).await;
         let (mut applied_policy, mut removal_attempt_count) = (None, 0);
         loop {
             let settings = &version.policy.settings;
             let current = settings.outputs.iter().find(|other| other.path == output.path);
             if current.is_some_and(|current| !current.has_same_loader(&output)) {
+                break;
+            }
+            if current.is_none() && settings.outputs.iter().any(|it| it.has_same_table(&output)) {
+                // Its successor refills the table, so only the file is emptied.
+                let path = output.path.clone();
+                let truncation = self.gateway.host.run_blocking(move || overwrite_file(&path, &[]));
+                if let Err(error) = truncation.await {
+                    tracing::warn!(%error, "cannot empty {}", output.path.display());
+                }
                 break;
             }
             let update = async {
@@ -118,8 +162,19 @@ impl BlocklistService {
                 Loader::Nftables(loader) => loader.get_check_delay(),
                 Loader::CompleteFile(_) => Duration::MAX,
             };
-            version =
-                timeout(delay, versions.wait_for_readiness(readiness)).await.unwrap_or(version);
+            tokio::select! {
+                biased;
+                next_version = versions.wait_for_readiness(Readiness::Loading) => version = next_version,
+                _ = removals.changed(), if output.loads_nftables() => {
+                    if let Loader::Nftables(loader) = &mut loader {
+                        loader.request_reload();
+                    }
+                }
+                () = sleep(delay) => {}
+            }
+        }
+        if output.loads_nftables() {
+            table_changes.send_replace(());
         }
         output.path.clone()
     }
@@ -129,7 +184,8 @@ impl BlocklistService {
     async fn restore_selection(&self, path: &Path, policy: &OutputPolicy) {
         if policy.max_entries.is_some() {
             let path = path.to_owned();
-            let prefixes = self.gateway.host.run_blocking(move || read_prefixes(&path)).await;
+            let read_prefixes = move || list_prefixes(&read_file(&path).unwrap_or_default());
+            let prefixes = self.gateway.host.run_blocking(read_prefixes).await;
             if !prefixes.is_empty() {
                 self.selections.record_selection(policy, None, prefixes.into());
             }

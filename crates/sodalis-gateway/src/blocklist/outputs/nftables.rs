@@ -59,7 +59,7 @@ impl<'a> NftablesLoader<'a> {
             (self.origin_millis, self.differences) = (origin_millis, None);
             self.file.request_reload();
         }
-        match self.load_script_or_differences(blocklist).await {
+        let result = match self.load_script_or_differences(blocklist).await {
             Err(error) if !self.has_small_buffer && is_buffer_error(&error) => {
                 tracing::info!(
                     "nft cannot enlarge its buffer, so it gets the list in small batches"
@@ -68,7 +68,21 @@ impl<'a> NftablesLoader<'a> {
                 self.load_script_or_differences(blocklist).await
             }
             result => result,
+        };
+        // The scripts of a dry run may not fit on a full disk.
+        if result.is_err()
+            && !blocklist.summary.enforce
+            && self.write_script(NftablesDifferences::DISABLING_SCRIPT.into()).await.is_ok()
+        {
+            self.request_reload();
+            return result.and(run_command(&self.file.output.command).await);
         }
+        result
+    }
+
+    /// Makes the next update run the command although the list is unchanged.
+    pub fn request_reload(&mut self) {
+        self.file.request_reload();
     }
 
     /// Returns after how long [`Self::load_list`] is needed although the list is unchanged.

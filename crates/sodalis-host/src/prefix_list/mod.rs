@@ -1,0 +1,185 @@
+//! The one reader of files that list prefixes. A line gives what its author meant, or an error.
+
+mod line;
+#[cfg(test)]
+mod tests;
+
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use ipnet::IpNet;
+use serde_json::Value;
+
+pub use self::line::is_mask;
+use self::line::{Line, contains_address, is_mistyped_entry, parse_line, split_comment};
+
+/// About four million addresses.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+const MAX_QUOTED_LENGTH: usize = 80;
+
+/// What a list may contain besides entries and comments.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ListKind {
+    /// Nothing. It may be empty.
+    Plain,
+    /// A title, a header and descriptions, as a third party publishes them. It may be JSON.
+    Annotated,
+}
+
+/// Returns the prefixes in the file `path`, with their host bits as written.
+pub fn read_prefix_list(path: &Path, kind: ListKind) -> anyhow::Result<Vec<IpNet>> {
+    let (name, mut bytes) = (path.display(), Vec::new());
+    std::fs::File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {name}"))?;
+    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "{name} has over {MAX_FILE_BYTES} bytes");
+    parse_prefix_list(&bytes, kind).with_context(|| format!("invalid {name}"))
+}
+
+fn parse_prefix_list(bytes: &[u8], kind: ListKind) -> anyhow::Result<Vec<IpNet>> {
+    // A byte order mark selects UTF-16. Addresses are ASCII in every other encoding.
+    let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n");
+    ensure!(
+        kind == ListKind::Plain || !text.trim().is_empty(),
+        "it is empty, as after a failed download; if the list has no entries, put a # comment in it"
+    );
+    let mut list = List::default();
+    if kind == ListKind::Annotated && text.trim_start().starts_with(['{', '[']) {
+        for value in serde_json::Deserializer::from_str(&text).into_iter() {
+            list.add_json_value(&value.context("it starts like JSON")?, &text)?;
+        }
+        ensure!(!list.prefixes.is_empty(), "no string in the JSON is an IP address or prefix");
+    } else {
+        for (line, number) in text.split(['\r', '\n']).zip(1..) {
+            let describe_line = || describe_line(number, line);
+            list.add_text_line(line, kind, describe_line).with_context(describe_line)?;
+        }
+        ensure!(
+            !list.has_title || !list.prefixes.is_empty(),
+            "it has text, but no IP address or prefix"
+        );
+    }
+    list.check_separate_lengths().map(|()| list.prefixes)
+}
+
+fn describe_line(number: usize, text: &str) -> String {
+    format!("line {number}, {:?}", String::from_iter(text.chars().take(MAX_QUOTED_LENGTH)))
+}
+
+#[derive(Default)]
+struct List {
+    prefixes: Vec<IpNet>,
+    has_title: bool,
+    /// The lines that have an address without a length, and a number.
+    numbered_line_count: usize,
+    /// Those whose number can be the length or size of a network at that address.
+    separate_length_count: usize,
+    /// The first of them whose network is more than the address, and that network.
+    first_separate_length: Option<(String, IpNet)>,
+}
+
+impl List {
+    fn add_text_line(
+        &mut self,
+        text: &str,
+        kind: ListKind,
+        describe_line: impl FnOnce() -> String,
+    ) -> anyhow::Result<()> {
+        let start = text.trim_start();
+        let is_comment = start.starts_with("//") || (start.starts_with(';') && !is_row(start));
+        if is_comment && kind == ListKind::Annotated {
+            return Ok(());
+        }
+        let (content, comment) = split_comment(text);
+        let line = parse_line(content)?;
+        if let Some(word) = &line.first_description {
+            ensure!(
+                kind == ListKind::Annotated,
+                "{word:?} is not an IP address, prefix or range; start a comment with #"
+            );
+            // A title and a header may precede the entries. Later text without one is likely a typing error.
+            if line.prefixes.is_empty() {
+                ensure!(!contains_address(content), "an address is joined to other text");
+                ensure!(!contains_address(comment), "a # precedes its address; quote that cell");
+                ensure!(
+                    self.prefixes.is_empty(),
+                    "it has no IP address or prefix; start a comment with #"
+                );
+                self.has_title = true;
+            }
+        }
+        self.add_line(line, describe_line);
+        Ok(())
+    }
+
+    fn add_line(&mut self, line: Line, describe_line: impl FnOnce() -> String) {
+        self.prefixes.extend(line.prefixes);
+        self.numbered_line_count += usize::from(line.has_numbered_address);
+        if let Some(network) = line.possible_network {
+            self.separate_length_count += 1;
+            if network.prefix_len() < network.max_prefix_len() {
+                self.first_separate_length.get_or_insert_with(|| (describe_line(), network));
+            }
+        }
+    }
+
+    /// A column of counts or ports rarely fits its addresses, and a column of lengths nearly always.
+    fn check_separate_lengths(&self) -> anyhow::Result<()> {
+        match &self.first_separate_length {
+            Some((line, network)) if 2 * self.separate_length_count > self.numbered_line_count => {
+                bail!("{line}: its number may be a length or a description; write {network}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An object's own fields form one line, because they may be the parts of one network.
+    fn add_json_value(&mut self, value: &Value, document: &str) -> anyhow::Result<()> {
+        match value {
+            Value::String(text) => self.add_json_strings(vec![text], &[], document),
+            Value::Array(items) => {
+                items.iter().try_for_each(|it| self.add_json_value(it, document))
+            }
+            Value::Object(fields) => {
+                let (mut strings, mut numbers) = (Vec::new(), Vec::new());
+                for (key, value) in fields {
+                    self.add_json_strings(vec![key], &[], document)?;
+                    match value {
+                        Value::String(text) if text.parse::<u64>().is_ok() => {
+                            numbers.push(text.clone())
+                        }
+                        Value::String(text) => strings.push(text.trim()),
+                        Value::Number(number) => numbers.push(number.to_string()),
+                        _ => self.add_json_value(value, document)?,
+                    }
+                }
+                self.add_json_strings(strings, &numbers, document)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn add_json_strings<'a>(
+        &mut self,
+        mut strings: Vec<&'a str>,
+        numbers: &'a [String],
+        document: &str,
+    ) -> anyhow::Result<()> {
+        strings.retain(|text| is_mistyped_entry(text) || line::is_entry(text));
+        strings.sort_by_key(|text| text.parse().ok().map(|address| (is_mask(address), address)));
+        let Some(&first) = strings.first() else { return Ok(()) };
+        strings.extend(numbers.iter().map(String::as_str));
+        let describe_line = || {
+            let preceding = &document[..document.find(first).unwrap_or(0)];
+            describe_line(preceding.matches('\n').count() + 1, first)
+        };
+        self.add_line(parse_line(&strings.join(",")).with_context(describe_line)?, describe_line);
+        Ok(())
+    }
+}
+
+/// Tells a row whose first cell is empty from a comment, in which a space follows the semicolon.
+fn is_row(line: &str) -> bool {
+    !line.trim_start_matches(';').starts_with(char::is_whitespace)
+}

@@ -1,0 +1,71 @@
+//! Outputs whose files can be neither replaced nor enlarged.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsRawFd;
+
+use nix::fcntl::{FcntlArg, SealFlag, fcntl};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+
+use crate::outputs::wait_for_file;
+use crate::support::*;
+
+/// Returns a file with `contents`, and its path, in whose directory no file can be created.
+fn create_full_file(contents: &str) -> (File, String) {
+    let flags = MFdFlags::MFD_ALLOW_SEALING | MFdFlags::MFD_CLOEXEC;
+    let mut file = File::from(memfd_create("output", flags).unwrap());
+    file.write_all(contents.as_bytes()).unwrap();
+    fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_GROW)).unwrap();
+    let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+    (file, path)
+}
+
+#[test]
+fn full_disk_keeps_the_entries_through_a_restart_and_loses_them_in_a_dry_run() {
+    for (format, enforced_text) in [
+        ("text", "11.0.0.1"),
+        ("bird", "accept"),
+        ("flowspec", "accept"),
+        ("routeros", "add list=sodalis "),
+        ("nftables", " drop"),
+        ("misp", r#""to_ids":true"#),
+    ] {
+        let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+        gateway.publish_sources(vec![create_scanner("11.0.0.1"), create_scanner("2a00:1::1")]);
+        let contents = gateway.fetch_text(&format!("/v1/blocklist?format={format}"));
+        gateway.publish_sources(vec![create_scanner("11.0.1.1")]);
+        let ((_file, path), loaded) = (create_full_file(&contents), gateway.get_path("loaded"));
+        let format_settings = |enforce: bool| {
+            format!(
+                "blocklist.enforce = {enforce}\n[[blocklist.outputs]]\nformat = '{format}'\n\
+                 path = {path:?}\ncommand = ['sh', '-c', 'cat {path} > {0}~ && mv {0}~ {0}']",
+                loaded.display()
+            )
+        };
+        let gateway = gateway.restart_gateway(&format_settings(true));
+        let text = wait_for_file(&gateway, "loaded", |_| true);
+        for expected in ["11.0.0.1", "2a00:1::/64", enforced_text] {
+            assert_contains(&text, expected);
+        }
+        gateway.reload_settings(&format_settings(false));
+        wait_for_file(&gateway, "loaded", |text| !text.contains(enforced_text));
+    }
+}
+
+#[test]
+fn longer_header_does_not_cut_an_entry_on_a_full_disk() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_sources(create_scanners(2));
+    let contents = gateway.fetch_text("/v1/blocklist?format=bird");
+    let (_file, path) = create_full_file(&contents);
+    gateway.reload_settings(&format!(
+        "blocklist = {{ enforce = true, outputs = [{{ format = 'bird', path = {path:?} }}] }}"
+    ));
+    gateway.fail_epoch();
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    let expected = contents.replace("\troute 11.0.0.1/32 blackhole;\n", "");
+    let list_rules = |text: &str| {
+        Vec::from_iter(text.lines().filter(|it| !it.starts_with('#')).map(str::to_owned))
+    };
+    wait_for_file(&gateway, &path, |text| list_rules(text) == list_rules(&expected));
+}

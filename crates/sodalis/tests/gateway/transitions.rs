@@ -1,0 +1,128 @@
+//! The state of the outputs after a stop, a restart, or a reload that moves or disables them.
+
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::outputs::wait_for_file;
+use crate::support::*;
+
+#[test]
+fn withdrawal_survives_a_typo_anywhere_and_reports_one_that_may_hide_an_output() {
+    let valid = "member = 'm01'\nretention = '1d'\n[blocklist]\nenforce = true\n[[blocklist.outputs]]\n\
+                 format = 'bird'\npath = 'list'\ncommand = ['touch', 'LOADED']\npolicy.max_entries = 5\n";
+    for (original, typo, is_reported) in [
+        ("enforce", "enfroce", false),
+        ("member", "membre", false),
+        ("true", "'yes'", false),
+        ("blocklist.outputs", "blocklist.output", false),
+        ("max_entries", "max_entires", true),
+        ("'1d'", "1d", true),
+        ("'1d'", "'1d", true),
+        ("enforce =", "enforce", true),
+        ("[blocklist]", "[blocklist", true),
+        ("outputs]]", "outputs]", true),
+        ("'1d'", "['1d',", true),
+        ("enforce = true", "enforce = true\nenforce = false", true),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let [config_path, output_path, loaded_path] =
+            ["gateway.toml", "list", "loaded"].map(|name| directory.path().join(name));
+        let config = valid.replace(original, typo).replace("LOADED", loaded_path.to_str().unwrap());
+        std::fs::write(&config_path, config).unwrap();
+        std::fs::write(&output_path, "route 11.0.0.1/32 blackhole;").unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
+        let result =
+            capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(config_path));
+        assert_eq!(result.is_err(), is_reported, "typo={typo}: {result:?}");
+        assert!(!std::fs::read_to_string(output_path).unwrap().contains("11.0.0.1"), "typo={typo}");
+        assert!(loaded_path.exists(), "typo={typo}");
+    }
+}
+
+#[test]
+fn dry_run_and_removal_reach_the_outputs_while_the_list_is_unknown() {
+    let format_settings = |enforce: bool| {
+        format!(
+            "blocklist = {{ enforce = {enforce}, outputs = [{{ format = 'text', path = 'list' }}] }}"
+        )
+    };
+    for settings in [format_settings(false), String::new()] {
+        let gateway = TestGateway::start_gateway("");
+        std::fs::write(gateway.get_path("list"), "11.0.0.1/32\n").unwrap();
+        let gateway = gateway.restart_after_change(
+            &format_settings(true),
+            Groups::Ahead(FIRST_EPOCH + 9),
+            |_| {},
+        );
+        assert_eq!(gateway.fetch_response("/v1/blocklist").0, 503);
+        assert_contains(&gateway.read_file("list"), "11.0.0.1");
+        gateway.reload_settings(&settings);
+        wait_for_file(&gateway, "list", |text| !text.contains("11.0.0.1"));
+    }
+}
+
+/// Returns an nftables output whose command appends its script to the file `loads`.
+fn format_nftables_output(gateway: &TestGateway, name: &str) -> String {
+    let [path, loads] = [name, "loads"].map(|name| gateway.get_path(name).display().to_string());
+    format!(
+        "[[blocklist.outputs]]\nformat = 'nftables'\npath = '{path}'\n\
+         command = ['sh', '-c', 'cat {path} >> {loads}']\n"
+    )
+}
+
+#[test]
+fn moved_nftables_output_never_loads_an_empty_list() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(1));
+    gateway.reload_settings(&format_nftables_output(&gateway, "old"));
+    wait_for_file(&gateway, "loads", |text| text.contains("11.0.0.1"));
+    gateway.reload_settings(&format_nftables_output(&gateway, "new"));
+    wait_for_file(&gateway, "old", |text| !text.contains("11.0.0.1"));
+    gateway.publish_sources(create_scanners(2));
+    let loads = wait_for_file(&gateway, "loads", |text| text.contains("11.0.1.1"));
+    assert!(!loads.contains("may be missing"), "{loads}");
+}
+
+#[test]
+fn two_nftables_outputs_are_refused_only_if_they_load_one_table() {
+    let gateway = TestGateway::start_gateway("");
+    for (commands, is_refused) in [
+        (["'nft', '-f', 'a'", "'sudo', '/usr/sbin/nft', '--file', './b'"], true),
+        (["'ssh', 'edge', 'nft -f a'", "'ssh', 'edge', 'nft -f b'"], true),
+        (["'ssh', 'edge1', 'nft -f a'", "'ssh', 'edge2', 'nft -f b'"], false),
+        (["'nft', '-f', 'a'", ""], false),
+    ] {
+        let outputs = ["a", "b"].into_iter().zip(commands).map(|(path, command)| {
+            format!("[[blocklist.outputs]]\nformat = 'nftables'\npath = '{path}'\ncommand = [{command}]\n")
+        });
+        gateway.write_settings(&String::from_iter(outputs));
+        let result = sodalis_gateway::GatewayConfig::read_file(&gateway.get_path("gateway.toml"));
+        let error = result.err().map(|error| format!("{error:#}")).unwrap_or_default();
+        assert_eq!(error.contains("the same nftables table"), is_refused, "{commands:?}: {error}");
+    }
+}
+
+#[test]
+fn exit_empties_the_outputs_that_no_other_process_will_know() {
+    const ROUTES: &str = "[[blocklist.outputs]]\nformat = 'bird'\npath = 'routes'\n";
+    for (next_settings, nftables_name, expected) in [
+        (ROUTES, Some("old"), [true, true]),
+        (ROUTES, Some("moved"), [true, true]),
+        (ROUTES, None, [true, false]),
+        ("", Some("old"), [false, true]),
+        ("[[blocklist.outputs]]\nfromat = 'bird'\n", Some("old"), [false, true]),
+    ] {
+        let gateway = TestGateway::start_gateway("");
+        gateway.publish_sources(create_scanners(1));
+        gateway.reload_settings(&(format_nftables_output(&gateway, "old") + ROUTES));
+        for name in ["routes", "loads"] {
+            wait_for_file(&gateway, name, |text| text.contains("11.0.0.1"));
+        }
+        let nftables_output = nftables_name.map(|name| format_nftables_output(&gateway, name));
+        gateway.write_settings(&(nftables_output.unwrap_or_default() + next_settings));
+        assert_eq!(gateway.prepare_exit().is_err(), next_settings.contains("fromat"));
+        let is_emptied = |name| gateway.read_file(name).contains("may be missing");
+        assert_eq!(["routes", "loads"].map(|it| !is_emptied(it)), expected, "{next_settings}");
+    }
+}
