@@ -119,8 +119,9 @@ impl<F: AddressFamily> FloodTable<F> {
         let source_cutoffs = block_rows.map(|count| {
             2 * cutoffs[1] + (3 * count + 64 * count.isqrt()) / SOURCES_PER_BLOCK as u32
         });
-        let min_samples =
-            [rules.get_direct_min_samples(), rules.get_reflector_min_samples()].map(|it| it as u32);
+        // A reflector's dropped sample may be one of the two that it needs.
+        let min_samples = [rules.get_direct_min_samples(), rules.get_reflector_min_samples() / 2.0]
+            .map(|it| it as u32);
         let (mut retained_count, mut has_lost_suspect) = (0, false);
         let (mut dropped_rows, mut last_prefix) = ([0_u32; BLOCK_COUNTER_COUNT], (u64::MAX, false));
         // No branch depends on a counter, because none could be predicted.

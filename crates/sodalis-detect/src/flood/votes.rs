@@ -34,16 +34,26 @@ impl NewVotes {
     }
 
     /// Votes for the prefixes of the flood's `rows`, which are sorted by host, at every level. A prefix
-    /// needs a row of the open epoch, and `is_reported` must hold for it and its rows.
+    /// needs a row of the open epoch, and `is_reported` must hold for it and its rows, or for a prefix below it.
     pub fn add_rows<F: AddressFamily>(
         &mut self,
         rows: &[FloodRow<F>],
         mut is_reported: impl FnMut(Prefix, &[FloodRow<F>]) -> bool,
     ) {
+        let mut first_index = self.votes.len();
         for (shift, level) in list_levels::<F>() {
+            // The votes of the level below, in the same order.
+            let mut children = first_index..self.votes.len();
+            first_index = children.end;
             for rows in split_by_prefix(rows, shift) {
                 let prefix = Prefix { level, index: rows[0].get_host() >> shift };
-                if rows.iter().any(FloodRow::is_current) && is_reported(prefix, rows) {
+                let is_child =
+                    |(vote, _): &&(PrefixVote, f32)| vote.prefix.get_ancestor(level) == prefix;
+                let child_count = self.votes[children.clone()].iter().take_while(is_child).count();
+                children.start += child_count;
+                if child_count > 0
+                    || (rows.iter().any(FloodRow::is_current) && is_reported(prefix, rows))
+                {
                     let current_rows = rows.iter().filter(|row| row.is_current());
                     let span = current_rows.clone().map(FloodRow::get_span).reduce(Span::extend_to);
                     let epoch_count = span.map_or(1.0, Span::count_epochs);

@@ -9,9 +9,19 @@ use sodalis_sketch::{Attributes, Level, Prefix, Report};
 use crate::secret::NoiseKey;
 use crate::settings::{Rules, Structure};
 
-/// The last epoch in which each prefix met a rule, and its attributes then.
 #[derive(Default)]
-pub struct LastingVotes(BTreeMap<Prefix, (Epoch, Attributes)>);
+pub struct LastingVotes {
+    /// The last epoch in which each prefix met a rule, and its attributes then.
+    latest: BTreeMap<Prefix, (Epoch, Attributes)>,
+    /// The kinds, vectors and services of earlier votes, unless later ones have them all.
+    earlier: BTreeMap<(Prefix, Epoch), Attributes>,
+}
+
+/// Returns `attributes` without their measures, which describe only the epoch of their vote.
+fn select_flags(attributes: Attributes) -> Attributes {
+    let flags = Attributes::default().with_kinds(attributes.get_kinds());
+    flags.with_vectors(attributes.get_vectors()).with_services(attributes.get_services())
+}
 
 impl LastingVotes {
     /// Records the votes of the `report` of `epoch`, and adds `vote_repeat_percent` of the unexpired
@@ -24,30 +34,30 @@ impl LastingVotes {
         rules: &Rules,
     ) {
         if rules.vote_lifetime_epochs == 0 {
-            return self.0.clear();
+            return *self = Self::default();
         }
-        self.0.retain(|_, (last_epoch, _)| {
-            epoch.0.wrapping_sub(last_epoch.0) <= rules.vote_lifetime_epochs.into()
-        });
+        let is_unexpired =
+            |last: Epoch| epoch.0.wrapping_sub(last.0) <= rules.vote_lifetime_epochs.into();
+        self.latest.retain(|_, (last_epoch, _)| is_unexpired(*last_epoch));
+        self.earlier
+            .retain(|(prefix, epoch), _| is_unexpired(*epoch) && self.latest.contains_key(prefix));
         let max_count = rules.get_budget_bytes(Structure::LastingVotes)
             / size_of::<(Prefix, Epoch, Attributes)>();
         for level in Level::ALL {
             for vote in report.get_votes(level) {
-                let prefix = Prefix { level, index: vote.index };
-                if self.0.len() < max_count || self.0.contains_key(&prefix) {
-                    let (last_epoch, attributes) =
-                        self.0.entry(prefix).or_insert((epoch, vote.attributes));
-                    *attributes = if *last_epoch == epoch {
-                        *attributes | vote.attributes
-                    } else {
-                        vote.attributes
-                    };
-                    *last_epoch = epoch;
-                }
+                self.add_vote(
+                    Prefix { level, index: vote.index },
+                    vote.attributes,
+                    epoch,
+                    max_count,
+                );
             }
         }
-        report.activity.is_incomplete |= self.0.len() >= max_count;
-        for (&prefix, &(_, attributes)) in self.0.iter().filter(|(_, vote)| vote.0 != epoch) {
+        report.activity.is_incomplete |= self.count_votes() >= max_count;
+        self.remove_covered_votes();
+        let latest = self.latest.iter().filter(|(_, vote)| vote.0 != epoch);
+        let earlier = self.earlier.iter().map(|(key, &attributes)| (key.0, attributes));
+        for (prefix, attributes) in latest.map(|(&prefix, vote)| (prefix, vote.1)).chain(earlier) {
             // One draw decides for a source, and for the prefixes below and above it.
             let list_ancestors = || {
                 Prefix::list_containing(prefix.to_network().addr())
@@ -66,6 +76,36 @@ impl LastingVotes {
         }
     }
 
+    fn count_votes(&self) -> usize {
+        self.latest.len() + self.earlier.len()
+    }
+
+    fn add_vote(&mut self, prefix: Prefix, attributes: Attributes, epoch: Epoch, max_count: usize) {
+        let has_room = self.count_votes() < max_count;
+        match self.latest.get_mut(&prefix) {
+            Some(latest) if latest.0 == epoch => latest.1 |= attributes,
+            Some(latest) => {
+                let (last_epoch, replaced) = std::mem::replace(latest, (epoch, attributes));
+                if has_room && attributes | select_flags(replaced) != attributes {
+                    self.earlier.insert((prefix, last_epoch), select_flags(replaced));
+                }
+            }
+            None => self.latest.extend(has_room.then_some((prefix, (epoch, attributes)))),
+        }
+    }
+
+    /// Removes the `earlier` votes whose attributes all have a later vote.
+    fn remove_covered_votes(&mut self) {
+        let (mut later, mut covered_keys) = (None, Vec::new());
+        for (&key @ (prefix, _), &attributes) in self.earlier.iter().rev() {
+            later.take_if(|&mut (known, _)| known != prefix);
+            let (_, union) = later.get_or_insert_with(|| (prefix, self.latest[&prefix].1));
+            covered_keys.extend((*union | attributes == *union).then_some(key));
+            *union |= attributes;
+        }
+        covered_keys.iter().for_each(|key| _ = self.earlier.remove(key));
+    }
+
     /// Forgets the votes within `entry` of an allowlist, and those around it that no other vote explains.
     pub fn remove_prefix(&mut self, entry: IpNet) {
         let list_ranges = |network: IpNet| {
@@ -78,9 +118,9 @@ impl LastingVotes {
             let child_range =
                 list_ranges(first.to_network()).find(|it| it.start().level > first.level);
             if entry.contains(&first.to_network())
-                || child_range.is_none_or(|range| self.0.range(range).next().is_none())
+                || child_range.is_none_or(|range| self.latest.range(range).next().is_none())
             {
-                self.0.extract_if(range, |_, _| true).for_each(drop);
+                self.latest.extract_if(range, |_, _| true).for_each(drop);
             }
         }
     }

@@ -210,7 +210,11 @@ fn preparation_drops_no_probe_below_the_memory_limit() {
 /// The table of destinations holds 17,000 keys. The SYNs reach 11,000 addresses in an epoch, and 24,000 in all.
 #[test]
 fn ordinary_syns_to_many_addresses_of_busy_prefixes_leave_the_report_complete() {
-    let (mut member, mut rng) = (Member::with_memory_limit(32), SeededRng::seed_from_u64(1));
+    // So many clients would fill the table of used space too, which has its own tests.
+    let consortium = DetectionSettings { scan_used_space: false, ..Default::default() };
+    let mut settings = create_settings();
+    settings.detection.memory_limit_mib = 64;
+    let (mut member, mut rng) = (Member::new(&consortium, &settings), SeededRng::seed_from_u64(1));
     for epoch_index in 0..20 {
         let records = (0..96 * 150).map(|index| {
             let source = draw_address(parse_prefix("64.0.0.0/3"), &mut rng);
@@ -219,4 +223,28 @@ fn ordinary_syns_to_many_addresses_of_busy_prefixes_leave_the_report_complete() 
         let report = member.run_epoch(records).report;
         assert!(!report.activity.is_incomplete, "epoch_index={epoch_index}");
     }
+}
+
+/// Returns whether each report is incomplete, from an epoch with 100,000 unsampled `flags` from random sources to
+/// a whole used region on.
+fn list_marks_after_used_space_overflow(flags: u8) -> Vec<bool> {
+    let (mut member, mut rng) = (Member::with_memory_limit(4), SeededRng::seed_from_u64(1));
+    let records = (0..100_000).map(|_| {
+        let source = draw_address(parse_prefix("64.0.0.0/3"), &mut rng);
+        let syn = create_syn(source, get_used_address(source, rng.random_range(0..100), 1), 80);
+        FlowRecord { tcp_flags: Some(flags), bytes: Some(40), sampling_interval: None, ..syn }
+    });
+    member.add_records(records);
+    (0..122).map(|_| member.run_epoch([]).report.activity.is_incomplete).collect()
+}
+
+#[test]
+fn report_is_incomplete_while_the_window_lacks_probes_of_used_space() {
+    let marks = list_marks_after_used_space_overflow(SYN);
+    assert_eq!((&marks[..60], marks[121]), (&[true; 60][..], false));
+}
+
+#[test]
+fn report_is_incomplete_if_a_sweep_has_no_room() {
+    assert_eq!(list_marks_after_used_space_overflow(ACK)[..2], [true, false]);
 }

@@ -342,3 +342,25 @@ fn evidence_states_the_rates_from_which_the_member_sees_a_scanner() {
     (0..59).for_each(|_| assert_eq!(get_rates(Some(sampled)), Some((2185, 365))));
     assert_eq!(get_rates(Some(sampled)), Some((2_184_534, 364_089)));
 }
+
+#[test]
+fn retransmissions_in_later_epochs_take_no_target_from_a_scanner() {
+    for (concurrent_count, is_restored) in [(1, false), (4, false), (1, true)] {
+        let source = parse_address("45.0.0.1");
+        let mut member = create_member_before_turn(source);
+        // A target counts as retried only after the scan window.
+        let settings = DetectionSettings { scan_window_seconds: 90, ..create_slow_settings() };
+        member.detector.update_settings(&settings, &create_settings());
+        for index in 0..WINDOW_EPOCHS as u8 {
+            let targets =
+                (0..concurrent_count).map(|offset| index / 10 * concurrent_count + offset);
+            let targets = targets.filter(|_| index % 10 < 5);
+            member.run_epoch(targets.map(|target| create_unsampled_syn(source, target, 23)));
+            if is_restored {
+                let window = member.detector.save_window();
+                member.detector.restore_window(window).unwrap();
+            }
+        }
+        assert_eq!(list_slow_hosts(&member.run_epoch([])), ["45.0.0.1"], "{concurrent_count}");
+    }
+}

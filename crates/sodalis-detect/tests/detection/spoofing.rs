@@ -34,7 +34,7 @@ fn check_scenario(
         let context = format!("{spoofed_range} floods_unused_space={floods_unused_space}");
         assert_eq!((outcome.false_release_count, outcome.miss_count), (0, 0), "{context}");
         // Dropped probes are missing from the window, in each of the 3 epochs of each member.
-        let expected_count = if floods_unused_space && memory_limit_mib < 1024 { 12 } else { 0 };
+        let expected_count = if memory_limit_mib < 1024 { 12 } else { 0 };
         assert_eq!(outcome.incomplete_report_count, expected_count, "{context}");
         assert!(outcome.max_false_vote_count <= 3, "{context}: {outcome:?}");
     }

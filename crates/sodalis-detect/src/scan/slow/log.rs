@@ -64,7 +64,7 @@ impl<F: AddressFamily> Entry<F> {
 #[serde(bound = "")]
 pub struct Segment<F: AddressFamily> {
     pub epoch: Epoch,
-    /// Sorted by phase.
+    /// Sorted by phase, and then by host.
     pub entries: Arc<[Entry<F>]>,
 }
 

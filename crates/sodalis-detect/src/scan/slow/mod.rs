@@ -29,6 +29,10 @@ use crate::settings::{Rules, Structure};
 /// a client that goes through a long list of addresses again and again.
 const MAX_RETURN_COUNT: u32 = rule::MIN_RETRY_COUNT as u32;
 
+/// The entries of a host that may repeat a recent target without counting towards [`get_max_entry_count`].
+/// Linux retransmits a SYN in up to 4 later epochs of 10 s.
+const MAX_REPEAT_COUNT: u8 = 4 * 17;
+
 /// The probes of an epoch that has been closed.
 pub struct ClosedProbes<F: AddressFamily> {
     pub tables: Vec<Table<F>>,
@@ -41,13 +45,28 @@ pub struct ClosedProbes<F: AddressFamily> {
 struct HostState {
     /// See [`Schedule::get_window_number`].
     window_number: u8,
+    /// Without those in `repeat_count`.
     entry_count: u16,
+    /// See [`MAX_REPEAT_COUNT`].
+    repeat_count: u8,
     first_target_hash: u32,
 }
 
 impl HostState {
     fn new(window_number: u8, first_target: Target) -> Self {
-        Self { window_number, entry_count: 0, first_target_hash: hash_target(first_target) }
+        Self {
+            window_number,
+            entry_count: 0,
+            repeat_count: 0,
+            first_target_hash: hash_target(first_target),
+        }
+    }
+
+    /// Counts an entry that repeats a recent target, and returns whether there was room for it.
+    fn add_repeat(&mut self) -> bool {
+        let has_room = self.repeat_count < MAX_REPEAT_COUNT;
+        self.repeat_count += u8::from(has_room);
+        has_room
     }
 }
 
@@ -64,6 +83,8 @@ fn get_max_entry_count(rules: &Rules) -> u32 {
 #[derive(Default)]
 pub struct SlowScans<F: AddressFamily> {
     schedule: Schedule,
+    /// See [`rule::get_retry_delay`].
+    retry_delay: u32,
     log: ProbeLog<F>,
     /// The entries of all segments of `log`.
     entry_count: usize,
@@ -82,6 +103,7 @@ impl<F: AddressFamily> SlowScans<F> {
     }
 
     pub fn update_rules(&mut self, rules: &Rules) {
+        self.retry_delay = rule::get_retry_delay(rules);
         let mut schedule = self.schedule;
         schedule.epoch_count = rules.slow_window_epochs;
         self.set_schedule(schedule);
@@ -105,14 +127,19 @@ impl<F: AddressFamily> SlowScans<F> {
     /// Replaces the probes by those of `log`, which may have been written under another schedule.
     pub fn restore_probes(&mut self, log: ProbeLog<F>) {
         let schedule = self.schedule;
-        *self = Self { schedule, ..Self::default() };
+        *self = Self { schedule, retry_delay: self.retry_delay, ..Self::default() };
         if schedule.epoch_count == 0 {
             return;
         }
         self.log.last_incomplete_epoch = log.last_incomplete_epoch;
         for Segment { epoch, entries } in log.segments {
             for entry in entries.iter() {
-                self.update_host_state(entry, epoch).entry_count += 1;
+                let is_repeat =
+                    self.list_recent_targets(entry, epoch).contains(&entry.get_target());
+                let state = self.update_host_state(entry, epoch);
+                if !(is_repeat && state.add_repeat()) {
+                    state.entry_count += 1;
+                }
             }
             self.append_segment(epoch, entries.to_vec());
         }
@@ -129,8 +156,27 @@ impl<F: AddressFamily> SlowScans<F> {
         state
     }
 
+    /// Returns the targets of the host of `entry` whose probes in `epoch` may be retransmissions.
+    fn list_recent_targets(&self, entry: &Entry<F>, epoch: Epoch) -> Vec<Target> {
+        let (key, mut targets) = (self.get_sort_key(entry), Vec::new());
+        if self.hosts.get(&{ entry.host }).is_none_or(|it| it.repeat_count >= MAX_REPEAT_COUNT) {
+            return targets;
+        }
+        let is_recent = |segment: &&Segment<F>| segment.epoch + self.retry_delay.into() > epoch;
+        for Segment { entries, .. } in self.log.segments.iter().rev().take_while(is_recent) {
+            let start = entries.partition_point(|it| self.get_sort_key(it) < key);
+            let entries = entries[start..].iter().take_while(|it| it.get_host() == key.1);
+            targets.extend(entries.map(Entry::get_target));
+        }
+        targets
+    }
+
+    fn get_sort_key(&self, entry: &Entry<F>) -> (u32, u64) {
+        (self.schedule.get_phase::<F>(entry.get_host()), entry.get_host())
+    }
+
     fn append_segment(&mut self, epoch: Epoch, mut entries: Vec<Entry<F>>) {
-        entries.sort_by_cached_key(|entry| self.schedule.get_phase::<F>(entry.get_host()));
+        entries.sort_by_cached_key(|entry| self.get_sort_key(entry));
         self.entry_count += entries.len();
         self.log.segments.push_back(Segment { epoch, entries: entries.into() });
     }
@@ -222,7 +268,11 @@ impl<F: AddressFamily> SlowScans<F> {
             self.add_host_rows(rows, epoch, rules, &mut entries);
             if Self::count_bytes(self.entry_count + entries.len(), self.hosts.len()) > max_bytes {
                 let discarded_count = self.hosts.len();
-                *self = Self { schedule: self.schedule, ..Self::default() };
+                *self = Self {
+                    schedule: self.schedule,
+                    retry_delay: self.retry_delay,
+                    ..Self::default()
+                };
                 return discarded_count;
             }
         }
@@ -239,7 +289,15 @@ impl<F: AddressFamily> SlowScans<F> {
         entries: &mut Vec<Entry<F>>,
     ) {
         let max_count = get_max_entry_count(rules);
-        let state = self.update_host_state(&Entry::from_rows(&rows[..1]), epoch);
+        let first_entry = Entry::from_rows(&rows[..1]);
+        let entry_count = self.update_host_state(&first_entry, epoch).entry_count;
+        let recent_targets = match u32::from(entry_count) {
+            count if (1..max_count).contains(&count) => {
+                self.list_recent_targets(&first_entry, epoch)
+            }
+            _ => Vec::new(),
+        };
+        let state = self.update_host_state(&first_entry, epoch);
         let first_target_hash = state.first_target_hash;
         let is_first_target =
             |row: &Row<F>| hash_target(Target::from_row(row)) == first_target_hash;
@@ -253,10 +311,15 @@ impl<F: AddressFamily> SlowScans<F> {
         // A restore takes the host's first entry for its first target.
         rows.sort_unstable_by_key(|row| (!is_first_target(row), Target::from_row(row).0));
         let targets = rows.chunk_by(|a, b| Target::from_row(a) == Target::from_row(b));
-        for rows in targets.take(max_count.saturating_sub(state.entry_count.into()).max(1) as usize)
-        {
-            entries.push(Entry::from_rows(rows));
-            state.entry_count += 1;
+        let end_count = max_count.max(u32::from(entry_count) + 1);
+        for rows in targets {
+            let entry = Entry::from_rows(rows);
+            if recent_targets.contains(&entry.get_target()) && state.add_repeat() {
+                entries.push(entry);
+            } else if u32::from(state.entry_count) < end_count {
+                entries.push(entry);
+                state.entry_count += 1;
+            }
         }
     }
 

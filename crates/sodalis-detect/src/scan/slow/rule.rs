@@ -27,6 +27,11 @@ pub const MIN_RETRY_COUNT: usize = 2;
 /// then publishes a false host.
 const FALSE_VOTE_PROBABILITY: f64 = 3e-7;
 
+/// Returns the epochs after which a probe of the same target is a retry.
+pub fn get_retry_delay(rules: &Rules) -> u32 {
+    MIN_RETRY_SECONDS.div_ceil(rules.epoch_seconds).min(rules.window_epochs)
+}
+
 /// An entry and its epoch.
 pub type Probe<F> = (Entry<F>, Epoch);
 
@@ -64,7 +69,7 @@ fn sum_probes<F: AddressFamily>(probes: &[Probe<F>]) -> u64 {
 /// Returns whether the `probes` of one host meet the thresholds, whatever its neighbours sent.
 fn is_scan<F: AddressFamily>(probes: &[Probe<F>], rules: &Rules) -> bool {
     let has_pattern = || {
-        let retry_delay = MIN_RETRY_SECONDS.div_ceil(rules.epoch_seconds).min(rules.window_epochs);
+        let retry_delay = get_retry_delay(rules);
         let retried =
             Vec::from_iter(list_repeated_targets(probes, retry_delay).take(MIN_RETRY_COUNT));
         let mut targets = TargetSet::new(rules.scan_min_destinations);

@@ -118,9 +118,15 @@ pub struct UsedSpace<F: AddressFamily> {
     /// Whether folding `evicted_rows` has lost ports or attributes.
     #[serde(skip)]
     has_lost_detail: bool,
-    /// The records that arrived while the table was full.
+    /// The records that arrived while the table was full, and the hosts that it evicted.
     #[serde(skip)]
     pub overflow_count: usize,
+    /// The bare segments of the open epoch that did not fit into `sweeps`.
+    #[serde(skip)]
+    dropped_segment_count: usize,
+    /// The latest `clock` at which the full table lost an attempt.
+    #[serde(skip)]
+    overflow_time: Option<u32>,
     /// The hosts that have enough attempts for a vote, and a record in the open epoch.
     #[serde(skip)]
     queued_hosts: Vec<u64>,
@@ -193,7 +199,7 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_bare_segment(&mut self, segment: FamilyEndpoints<F>, rules: &Rules) {
         let min_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
-        self.overflow_count +=
+        self.dropped_segment_count +=
             usize::from(!self.sweeps.add_segment(segment, min_count, self.cache_limit));
     }
 
@@ -544,7 +550,12 @@ impl<F: AddressFamily> UsedSpace<F> {
             voter.add_block(tallies, rows, output, |_| true);
         });
         output.add_votes(&voter.finish_votes());
+        // The mark depends only on the secret limits, and not on which hosts were refused.
+        self.overflow_time = (self.overflow_count > 0).then_some(self.clock).or(self.overflow_time);
+        self.overflow_count += self.dropped_segment_count;
         output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail)
+            | (mem::take(&mut self.dropped_segment_count) > 0)
+            || self.overflow_time.is_some_and(|time| self.clock - time < rules.window_epochs)
             || self.connections.lacks_evicted_connections(self.clock, rules);
         self.clock += 1;
         self.is_expiry_due = true;
@@ -640,9 +651,11 @@ impl<F: AddressFamily> UsedSpace<F> {
         let mut min_count = 2;
         self.draw_limit(key, rules);
         while self.estimate_byte_count() >= self.limits[1] {
+            let host_count = self.first_syns.len() + self.candidates.len();
             self.first_syns.clear();
             self.connections.clear_tables();
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
+            self.overflow_count += host_count - self.candidates.len();
             self.samples.retain(|(host, _), _| self.candidates.contains_key(host));
             self.attempt_count =
                 self.candidates.values().map(|candidate| candidate.attempts.len()).sum();
