@@ -112,6 +112,12 @@ impl Detector {
         self.ipv6.slow_scans.set_layout_key(key);
     }
 
+    /// States that the open epoch is `epoch`, and that the epochs since the last close had no records. It must
+    /// precede that epoch's counts.
+    pub fn skip_to_epoch(&mut self, epoch: Epoch) {
+        self.floods.feeds.expire_feeds(epoch, &self.rules);
+    }
+
     /// Adds `counts` to the open epoch. A call that reaches the memory limit rewrites the epoch's
     /// tables, so this must not run on a thread that reads a socket.
     pub fn add_counts(&mut self, counts: &Counts) {

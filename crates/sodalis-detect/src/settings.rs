@@ -300,7 +300,7 @@ impl Rules {
     /// Returns the part of the memory limit for one of the structures of one address family.
     pub fn get_budget_bytes(&self, structure: Structure) -> usize {
         // Each family has half of the limit. Its parts are fixed, so that no table's contents change the
-        // capacity of another, and they add up to 94% of what the slow scan window leaves.
+        // capacity of another, and they add up to 99% of what the slow scan window leaves.
         let family_bytes = self.memory_limit_bytes / 2;
         let slow_bytes = if self.slow_window_epochs > 0 { family_bytes / 4 } else { 0 };
         (family_bytes - slow_bytes)
@@ -309,8 +309,9 @@ impl Rules {
                 Structure::Destinations => 5,
                 Structure::Rows | Structure::FloodRows => 6,
                 Structure::Window | Structure::UsedSpace => 8,
-                Structure::HeldVotes => 16,
-                Structure::UsualRates | Structure::Contacts | Structure::LastingVotes => 32,
+                Structure::HeldVotes | Structure::UsualRates => 16,
+                Structure::Contacts => 20,
+                Structure::LastingVotes => 32,
             }
     }
 }

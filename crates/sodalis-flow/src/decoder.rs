@@ -138,7 +138,9 @@ impl Decoder {
         policy.replace_exporters(settings);
         exporters.retain_entries(|&(address, source), exporter| {
             let settings = policy.find_settings(source.into(), address.into());
-            settings.map(|settings| exporter.settings = settings).is_some()
+            let Some(settings) = settings else { return false };
+            (exporter.settings_hash, exporter.settings) = (settings.hash_rate_settings(), settings);
+            true
         });
     }
 
@@ -226,8 +228,16 @@ impl Decoder {
 
         let mut stream_key = StreamKey::from_datagram(source, datagram);
         stream_key.port = port;
+        // Agents that state one address, such as 0.0.0.0, are told apart like the exporters behind a relay.
+        if address != source_address && !exporter.settings.ignore_source_port {
+            stream_key.port ^=
+                (ExporterId::from(source_address).0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48)
+                    as u16;
+        }
         self.last_exporter_id =
             self.identities.identify_stream(stream_key, datagram, arrival_unix_millis);
+        // What was learned about its traffic does not hold under other settings.
+        self.last_exporter_id.0 ^= exporter.settings_hash;
 
         let first_index = records.len();
         let address_space = self.address_space.as_ref();

@@ -10,7 +10,7 @@ use crate::durations::DurationTable;
 use crate::health::MAX_USUAL_INTERVAL;
 use crate::packet::Tunnel;
 use crate::record_times::{
-    ClockOffsets, complete_times, compute_age_millis, replace_implausible_end,
+    ClockOffsets, DurationCheck, complete_times, compute_age_millis, replace_implausible_end,
 };
 use crate::selection::SelectionState;
 use crate::shared_flows::SharedFlowTable;
@@ -57,6 +57,8 @@ fn is_implausible(interval: NonZeroU32, is_sflow: bool) -> bool {
 
 pub(crate) struct Exporter {
     pub settings: Arc<ExporterSettings>,
+    /// See [`ExporterSettings::hash_rate_settings`].
+    pub settings_hash: u64,
     pub health: ExporterHealth,
     pub sends_sflow: bool,
     pub selection_state: SelectionState,
@@ -64,6 +66,7 @@ pub(crate) struct Exporter {
     pub start_reset_balance: i8,
     /// Whether it has metered some flow both on ingress and on egress.
     has_duplicates: bool,
+    duration_check: DurationCheck,
     allows_inference: bool,
     first_arrival_unix_millis: Option<u64>,
     /// The datagrams and rows so far.
@@ -74,7 +77,9 @@ impl Exporter {
     pub fn new(address: IpAddr, settings: Arc<ExporterSettings>, allows_inference: bool) -> Self {
         let health = ExporterHealth::new(address);
         Self {
+            settings_hash: settings.hash_rate_settings(),
             settings,
+            duration_check: DurationCheck::default(),
             health,
             sends_sflow: false,
             selection_state: SelectionState::default(),
@@ -155,6 +160,11 @@ impl Exporter {
             }
             self.remove_duplicates(records, first_index, arrival, &mut tables.meters);
             tables.durations.correct_durations(self, arrival, &mut records[first_index..]);
+            self.duration_check.remove_false_durations(
+                &mut records[first_index..],
+                arrival,
+                &self.settings,
+            );
             let mut untimed_count = 0;
             for record in &mut records[first_index..] {
                 untimed_count += u64::from(complete_times(record, arrival, &self.settings));

@@ -248,7 +248,7 @@ impl ExporterHealth {
             ),
             (
                 counters.records_without_times,
-                "records without start and end times are spread over 60 s, which hides short floods; \
+                "records without distinct start and end times are spread over 60 s, which hides short floods; \
                  add both times to the flow record, or set `export_interval`",
             ),
             (

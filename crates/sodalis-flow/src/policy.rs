@@ -9,7 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::address_space::AddressSpace;
-use crate::{Direction, FlowRecord};
+use crate::{Direction, ExporterId, FlowRecord};
 
 /// The longest supported active timeout. A shorter default would turn steady flows into bursts.
 const DEFAULT_EXPORT_INTERVAL_SECONDS: u32 = 60;
@@ -74,6 +74,24 @@ fn deserialize_export_interval<'de, D: Deserializer<'de>>(
 impl ExporterSettings {
     pub(crate) fn get_export_interval_millis(&self) -> u32 {
         self.export_interval.unwrap_or(DEFAULT_EXPORT_INTERVAL_SECONDS).saturating_mul(1000)
+    }
+
+    /// Returns a hash of the settings that change the rates of the exporter's traffic, or 0 if it has none. It does
+    /// not change between processes.
+    pub(crate) fn hash_rate_settings(&self) -> u64 {
+        let intervals = [self.sampling_interval, self.default_sampling_interval];
+        let words = (intervals.into_iter().map(|it| it.map_or(0, u32::from)))
+            .chain([
+                self.export_interval.unwrap_or(0),
+                self.direction.map_or(0, |it| it as u32 + 1),
+            ])
+            .chain(self.external_interfaces.iter().map(|index| index.wrapping_add(1)))
+            .map(u64::from);
+        let prefixes = (self.ignored_destinations.iter())
+            .map(|it| ExporterId::from(it.addr()).0 << 8 | u64::from(it.prefix_len()));
+        words
+            .chain(prefixes)
+            .fold(0, |hash, word| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
     }
 
     pub(crate) fn corrects_records(&self) -> bool {

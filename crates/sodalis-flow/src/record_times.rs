@@ -66,6 +66,48 @@ impl ClockOffsets {
     }
 }
 
+/// A timeout in seconds that is read as milliseconds gives no longer record.
+const MAX_FALSE_DURATION_MILLIS: u32 = 200;
+/// Among the records with this many packets in [`AGE_PERIOD_MILLIS`], some last longer if their times are right.
+const MIN_LASTING_PACKET_COUNT: u64 = 4;
+
+/// Finds out whether an exporter states no real durations, because it writes one time into both fields, or its
+/// uptimes are in seconds. Its records of a whole active timeout would count as bursts.
+#[derive(Default)]
+pub(crate) struct DurationCheck {
+    has_real_duration: bool,
+    /// The arrival of its first short record with [`MIN_LASTING_PACKET_COUNT`].
+    first_unix_millis: Option<u64>,
+    is_confirmed: bool,
+}
+
+impl DurationCheck {
+    /// Removes the durations of those `records` of one datagram that have several packets, if they are false.
+    #[inline]
+    pub fn remove_false_durations(
+        &mut self,
+        records: &mut [FlowRecord],
+        arrival: Arrival,
+        settings: &ExporterSettings,
+    ) {
+        self.has_real_duration = self.has_real_duration
+            || records.iter().any(|it| it.duration_millis > Some(MAX_FALSE_DURATION_MILLIS));
+        if self.has_real_duration {
+            return;
+        }
+        if records.iter().any(|it| it.packets >= Some(MIN_LASTING_PACKET_COUNT)) {
+            let first_millis = *self.first_unix_millis.get_or_insert(arrival.unix_millis);
+            self.is_confirmed |= arrival.unix_millis.abs_diff(first_millis) >= AGE_PERIOD_MILLIS;
+        }
+        if self.is_confirmed || settings.export_interval.is_some() {
+            records
+                .iter_mut()
+                .filter(|it| it.packets > Some(1))
+                .for_each(|it| it.duration_millis = None);
+        }
+    }
+}
+
 /// Returns the time from the end of `record` to its export, unless that is implausible.
 #[inline(always)]
 pub(crate) fn compute_age_millis(record: &FlowRecord, arrival: Arrival) -> Option<u32> {

@@ -71,6 +71,7 @@ impl Merger {
 
     pub fn start_at_epoch(&mut self, epoch: Epoch) {
         (self.open_epoch, self.is_started) = (epoch, true);
+        self.detector.skip_to_epoch(epoch);
     }
 
     pub fn is_started(&self) -> bool {
@@ -82,7 +83,9 @@ impl Merger {
     }
 
     pub fn restore_window(&mut self, window: SavedWindow) -> Result<(), EpochLengthMismatch> {
-        self.detector.restore_window(window)
+        self.detector.restore_window(window)?;
+        self.detector.skip_to_epoch(self.open_epoch);
+        Ok(())
     }
 
     pub fn get_open_epoch(&self) -> Epoch {
@@ -146,6 +149,7 @@ impl Merger {
             // Its collectors have not confirmed it.
             self.detector.interrupt_epoch(self.open_epoch);
             self.open_epoch = epoch;
+            self.detector.skip_to_epoch(epoch);
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::count::classify::{
 };
 use crate::count::connection_records::ConnectionRecords;
 use crate::flood::classify::{Purpose, classify_record, get_packet_bytes};
-use crate::flood::contacts::{hash_peer, hash_server, is_voluntary};
+use crate::flood::contacts::{hash_peer, hash_server, is_voluntary, tag_datagram_contact};
 use crate::flood::feeds::{FeedRecorder, FeedRun};
 use crate::flood::row::FlowKind;
 
@@ -190,11 +190,15 @@ pub struct FamilyCounts<F: AddressFamily> {
     /// See [`crate::flood::contacts`].
     #[serde(with = "pod_bytes")]
     pub contacts: Vec<Unaligned<u32>>,
+    /// Those of `contacts` that are neither TCP nor QUIC, each with a bit for its kind.
+    #[serde(default, with = "pod_bytes")]
+    pub datagram_contacts: Vec<Unaligned<u32>>,
 }
 
 impl<F: AddressFamily> FamilyCounts<F> {
     fn merge_counts(&mut self, other: Self) {
         self.contacts.extend(other.contacts);
+        self.datagram_contacts.extend(other.datagram_contacts);
         self.observations.extend(other.observations);
         self.connections.merge_records(other.connections);
         self.established_hosts.extend(other.established_hosts);
@@ -205,6 +209,7 @@ impl<F: AddressFamily> FamilyCounts<F> {
             + self.connections.get_byte_count()
             + size_of_val(&*self.established_hosts)
             + size_of_val(&*self.contacts)
+            + size_of_val(&*self.datagram_contacts)
     }
 
     #[inline(always)]
@@ -222,6 +227,7 @@ impl<F: AddressFamily> FamilyCounts<F> {
                 ..Default::default()
             },
             contacts: Vec::with_capacity(self.contacts.len() * 9 / 8),
+            datagram_contacts: Vec::new(),
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
@@ -459,7 +465,9 @@ impl<F: AddressFamily> Space<F> {
             && is_voluntary(record)
         {
             let (host, prefix) = (F::get_host(destination), F::get_destination_prefix(source));
-            counts.contacts.push(Unaligned(hash_peer(host.into(), prefix)));
+            let contact = hash_peer(host.into(), prefix);
+            counts.contacts.push(Unaligned(contact));
+            counts.datagram_contacts.extend(tag_datagram_contact(record, contact).map(Unaligned));
         }
     }
 

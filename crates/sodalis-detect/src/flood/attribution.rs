@@ -23,6 +23,8 @@ use crate::scan::row::SaturatingSet;
 /// suspects of a group, only the certain ones count.
 const DOUBTS_PER_INNOCENT: u32 = 32;
 const DOUBTS_PER_SLOW_SENDER: u32 = 2;
+/// The suspects that are known to be no contacts, from which the other suspects of their group are none either.
+const MIN_VERIFIED_SUSPECT_COUNT: u32 = 16;
 /// The load in packets from which three bulk transfers are a flood.
 const OVERWHELMING_LOAD: f32 = 3.0;
 /// The load from which one sender of SYN-ACKs or of unserved packets suffices, which is a whole threshold.
@@ -67,7 +69,8 @@ impl Scope {
     /// surge, and at the whole prefix if those get less than half of it.
     fn is_flood_target<F: AddressFamily>(self, row: &FloodRow<F>, surges: &Surges) -> bool {
         match self {
-            Self::Address => surges.by_key.contains_key(&row.get_address_key()),
+            Self::Address => (surges.by_key.get(&row.get_address_key()))
+                .is_some_and(|surge| surge.main_address == self.get_target(row)),
             Self::Prefix => surges.address_excess.get(&row.get_key()).is_none_or(|&packets| {
                 packets < surges.by_key[&row.get_key()].excess.packets / 2.0
             }),
@@ -158,6 +161,8 @@ struct Survey {
     groups: HashMap<GroupKey, Group>,
     suspects: Vec<Suspect>,
     crowds: CrowdSurvey,
+    /// See [`Senders::unjudged_count`].
+    unjudged_count: usize,
 }
 
 /// Sets [`Senders::is_attributed`] in all `partitions`. The `flooded_keys` exceed their threshold
@@ -174,6 +179,7 @@ pub fn attribute_floods<F: AddressFamily>(
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
         let mut surveys =
             parallelism.map_tasks(partitions.iter(), |it| judge_senders(it, scope, context));
+        remove_unverified_suspects(&mut surveys);
         let crowds = Crowds::from_surveys(
             surveys.iter().map(|it| &it.crowds).zip(&*partitions),
             context.surges,
@@ -186,6 +192,7 @@ pub fn attribute_floods<F: AddressFamily>(
         });
         let floods = select_floods(&surveys);
         for (senders, survey) in partitions.iter_mut().zip(surveys) {
+            senders.unjudged_count = senders.unjudged_count.max(survey.unjudged_count);
             let is_flooder = |Suspect { key, suspicion, .. }: &Suspect| {
                 floods.get(key).is_some_and(|flood| flood.includes_suspect(suspicion))
                     // Only a shared length ties a slow stream to the flood.
@@ -236,6 +243,7 @@ fn judge_senders<F: AddressFamily>(
             }
             match verdict {
                 Verdict::Unknown => {}
+                Verdict::Forgotten => survey.unjudged_count += 1,
                 // Some of the answers to a resolver are large.
                 Verdict::Innocent(Shape::Lookups) => cast_doubt(vector, Shape::Amplified),
                 // A NAT address has the connections of many such senders.
@@ -266,6 +274,52 @@ fn judge_senders<F: AddressFamily>(
         }
     }
     survey
+}
+
+/// The senders of a group with a suspect whose evidence of innocence may have been lost.
+#[derive(Default)]
+struct GroupEvidence {
+    doubt_count: u32,
+    suspect_count: u32,
+    /// The suspects that are known to be no contacts.
+    verified_count: u32,
+}
+
+impl GroupEvidence {
+    /// Returns whether the senders whose evidence is whole fail to show that `suspicion` had none.
+    fn spares_suspect(&self, suspicion: &Suspicion) -> bool {
+        let may_have_contacts =
+            self.doubt_count > 0 || self.verified_count < MIN_VERIFIED_SUSPECT_COUNT;
+        (suspicion.may_lack_contact && may_have_contacts)
+            || (suspicion.may_lack_history && self.doubt_count >= self.suspect_count)
+    }
+}
+
+/// Judges the suspects whose evidence of innocence may have been lost by the other senders of their group.
+fn remove_unverified_suspects(surveys: &mut [Survey]) {
+    let suspects = surveys.iter().flat_map(|survey| &survey.suspects);
+    let unverified = suspects
+        .clone()
+        .filter(|it| it.suspicion.may_lack_contact || it.suspicion.may_lack_history);
+    let mut groups = HashMap::from_iter(unverified.map(|it| (it.key, GroupEvidence::default())));
+    if groups.is_empty() {
+        return;
+    }
+    for (key, group) in surveys.iter().flat_map(|survey| &survey.groups) {
+        groups.entry(*key).and_modify(|it| it.doubt_count += group.doubt_count);
+    }
+    for Suspect { key, suspicion, .. } in suspects {
+        groups.entry(*key).and_modify(|it| {
+            it.suspect_count += 1;
+            it.verified_count += u32::from(!suspicion.may_lack_contact);
+        });
+    }
+    for Survey { suspects, unjudged_count, .. } in surveys {
+        let is_spared = |suspect: &mut Suspect| {
+            groups.get(&suspect.key).is_some_and(|it| it.spares_suspect(&suspect.suspicion))
+        };
+        *unjudged_count += suspects.extract_if(.., is_spared).count();
+    }
 }
 
 fn add_up_suspects<F: AddressFamily>(
@@ -316,9 +370,13 @@ fn add_load<F: AddressFamily>(
             _ if initial_packets.is_some() => Volume { bytes: f32::INFINITY, ..threshold },
             // Scanners send much to unused space.
             Scope::Region if row.has_unused_destination() => continue,
-            _ if scope == Scope::Region || row.has_unused_destination() => {
-                threshold * min_load.max(1.0)
+            // An override keeps a prefix's traffic from flooding its region sooner than the prefix itself.
+            Scope::Region => {
+                let [own, region] = [row.get_key(), scope.get_key(row)]
+                    .map(|key| context.rules.get_flood_threshold::<F>(key.get_destination()));
+                threshold * (own.packets / region.packets).max(1.0) * min_load.max(1.0)
             }
+            _ if row.has_unused_destination() => threshold * min_load.max(1.0),
             _ => threshold * min_load,
         };
         let fraction = row.get_volume().combine_with(required, |volume, it| volume / it);

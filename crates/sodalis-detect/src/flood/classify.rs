@@ -13,6 +13,7 @@ use crate::count::classify::{
 
 const URG: u8 = 0x20;
 const GRE: u8 = 47;
+pub const QUIC_PORT: u16 = 443;
 const STEAM_PORTS: RangeInclusive<u16> = 27_015..=27_050;
 /// Ordinary DNS answers are shorter than this.
 const MIN_AMPLIFIED_DNS_BYTES: u16 = 512;

@@ -2,20 +2,85 @@
 //!
 //! A *contact* is a 32-bit hash, either of a server whose data any address of the member has received,
 //! or of a host together with a /24 or /48 of the member that has sent it requests or data.
+//!
+//! Each kind of contact has its own table. A full one keeps a sample by hash, so it still knows exactly for some
+//! senders whether they are contacts, and [`super::attribution`] judges the others by those.
 
 use std::mem;
 
 use foldhash::HashSet;
 use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::TCP;
 use sodalis_sketch::Vector;
 
-use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose, classify_record, get_packet_bytes};
+use super::buckets::TICKS_PER_EPOCH;
+use super::classify::{
+    MAX_EMPTY_SEGMENT_BYTES, Purpose, QUIC_PORT, classify_record, get_packet_bytes,
+    is_reflection_port,
+};
+use super::row::{FloodRow, FlowKind};
+use crate::address::AddressFamily;
+use crate::count::counter::FamilyCounts;
 use crate::settings::{Rules, Structure};
 
-/// The memory of one contact in a hash table that has just doubled.
-const CONTACT_BYTES: usize = 12;
+/// The memory of one slot of a hash table.
+const SLOT_BYTES: usize = 5;
 /// Set in the contacts of servers. They are many, and a collision with one would excuse any suspect.
 const IS_SERVER: u32 = 1 << 31;
+/// Set in those of [`FamilyCounts::datagram_contacts`] that are of [`ContactKind::Request`].
+const IS_REQUEST: u32 = 1 << 31;
+
+#[derive(Clone, Copy, PartialEq)]
+enum ContactKind {
+    Server,
+    /// TCP and QUIC, which are most of a member's traffic. Its table has the next two kinds as well.
+    Connection,
+    /// ICMP, and UDP to the port of a reflection protocol.
+    Request,
+    Datagram,
+}
+
+impl ContactKind {
+    const COUNT: usize = 4;
+
+    fn from_udp_ports(own_port: u16, peer_port: u16) -> Self {
+        match peer_port {
+            _ if is_reflection_port(peer_port) => Self::Request,
+            _ if [own_port, peer_port].contains(&QUIC_PORT) => Self::Connection,
+            _ => Self::Datagram,
+        }
+    }
+
+    /// Returns the kind of outbound record that the inbound `row` would answer.
+    fn from_row<F: AddressFamily>(row: &FloodRow<F>) -> Self {
+        match row.flow_kind {
+            FlowKind::Tcp => Self::Connection,
+            FlowKind::Udp => Self::from_udp_ports(row.port, row.source_port),
+            _ if row.vector.is_reflection() => Self::Request,
+            _ => Self::Datagram,
+        }
+    }
+
+    /// Returns the contacts that fill a hash table within the budget of one generation.
+    fn get_capacity(self, rules: &Rules) -> usize {
+        let divisor = if matches!(self, Self::Server | Self::Connection) { 5 } else { 20 };
+        let slot_count = rules.get_budget_bytes(Structure::Contacts) / divisor / SLOT_BYTES;
+        (1 << slot_count.ilog2()) / 8 * 7
+    }
+}
+
+/// Returns the element of [`FamilyCounts::datagram_contacts`] for the outbound `record` with `contact`.
+#[inline]
+pub fn tag_datagram_contact(record: &FlowRecord, contact: u32) -> Option<u32> {
+    let kind = match record.get_ports() {
+        _ if record.protocol == Some(TCP) => ContactKind::Connection,
+        Some((own_port, peer_port)) => ContactKind::from_udp_ports(own_port, peer_port),
+        None if record.is_icmp() => ContactKind::Request,
+        None => ContactKind::Datagram,
+    };
+    (kind != ContactKind::Connection)
+        .then_some(contact | (u32::from(kind == ContactKind::Request) * IS_REQUEST))
+}
 
 /// Returns the contact of the server `host`.
 #[inline(always)]
@@ -43,40 +108,101 @@ pub fn is_voluntary(record: &FlowRecord) -> bool {
     }
 }
 
+/// The contacts of one kind from some epochs.
+#[derive(Default)]
+struct Generation {
+    contacts: HashSet<u32>,
+    /// It keeps only the contacts with this many trailing zero bits.
+    sampling_bits: u32,
+}
+
+impl Generation {
+    fn covers_contact(&self, contact: u32) -> bool {
+        contact.trailing_zeros() >= self.sampling_bits
+    }
+
+    #[inline]
+    fn add_contact(&mut self, contact: u32, capacity: usize) {
+        if self.covers_contact(contact) {
+            self.contacts.insert(contact);
+        }
+        while self.contacts.len() >= capacity {
+            self.sampling_bits += 1;
+            let contacts = mem::take(&mut self.contacts).into_iter();
+            self.contacts = contacts.filter(|&it| self.covers_contact(it)).collect();
+        }
+    }
+}
+
 /// Each contact is kept for one to two times the age of the oldest record that counts.
 #[derive(Default)]
 pub struct Contacts {
-    current: HashSet<u32>,
-    previous: HashSet<u32>,
-    /// The epochs since `current` was empty.
+    /// For each [`ContactKind`], the current generation and the previous one.
+    tables: [[Generation; 2]; ContactKind::COUNT],
+    /// The epochs since the current generations were empty.
     age: u32,
+    /// The closed epochs since a restart has lost all contacts.
+    restart_age: Option<u32>,
 }
 
 impl Contacts {
-    pub fn add_contacts(&mut self, contacts: impl Iterator<Item = u32>, rules: &Rules) {
-        let max_count = rules.get_budget_bytes(Structure::Contacts) / CONTACT_BYTES / 2;
-        for contact in contacts {
-            if self.current.len() >= max_count {
-                self.start_generation();
-            }
-            self.current.insert(contact);
+    pub fn add_contacts<F: AddressFamily>(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
+        use ContactKind::{Connection, Datagram, Request, Server};
+        let capacities = [Server, Connection, Request, Datagram].map(|it| it.get_capacity(rules));
+        let mut add_contact = |kind: ContactKind, contact| {
+            self.tables[kind as usize][0].add_contact(contact, capacities[kind as usize]);
+        };
+        for contact in counts.contacts.iter().map(|it| it.0) {
+            add_contact(if contact & IS_SERVER == 0 { Connection } else { Server }, contact);
+        }
+        for tagged in counts.datagram_contacts.iter().map(|it| it.0) {
+            add_contact(
+                if tagged & IS_REQUEST == 0 { Datagram } else { Request },
+                tagged & !IS_REQUEST,
+            );
         }
     }
 
     pub fn contains_contact(&self, contact: u32) -> bool {
-        self.current.contains(&contact) || self.previous.contains(&contact)
+        self.tables.iter().flatten().any(|it| it.contacts.contains(&contact))
+    }
+
+    /// Returns whether a contact that would excuse the `rows` of one sender may have been lost.
+    pub fn may_lack_contact<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> bool {
+        let is_uncovered = |kind: ContactKind, contact| {
+            !self.tables[kind as usize].iter().all(|it| it.covers_contact(contact))
+        };
+        let peer_tables = &self.tables[ContactKind::Connection as usize];
+        let has_outbound_flows = peer_tables.iter().any(|it| !it.contacts.is_empty());
+        let precedes_restart = |age: u32| {
+            rows.iter().all(|row| row.get_span().oldest > age.saturating_mul(TICKS_PER_EPOCH))
+        };
+        (has_outbound_flows && self.restart_age.is_some_and(precedes_restart))
+            || (matches!(rows[0].vector, Vector::SynAck | Vector::TcpReply)
+                && is_uncovered(ContactKind::Server, hash_server(rows[0].get_host())))
+            || rows.iter().all(|row| {
+                let contact = hash_peer(row.get_host(), row.get_destination_prefix());
+                is_uncovered(ContactKind::from_row(row), contact)
+            })
+    }
+
+    /// Returns whether a table has been full, and keeps only a sample.
+    pub fn is_sampled(&self) -> bool {
+        self.tables.iter().flatten().any(|it| it.sampling_bits > 0)
+    }
+
+    pub fn record_restart(&mut self) {
+        self.restart_age = Some(0);
     }
 
     pub fn open_epoch(&mut self, rules: &Rules) {
+        self.restart_age = self.restart_age.map(|age| age.saturating_add(1));
         self.age += 1;
         if self.age >= rules.bucket_count {
-            self.start_generation();
+            for [current, previous] in &mut self.tables {
+                *previous = mem::take(current);
+            }
+            self.age = 0;
         }
-    }
-
-    fn start_generation(&mut self) {
-        mem::swap(&mut self.current, &mut self.previous);
-        self.current.clear();
-        self.age = 0;
     }
 }

@@ -60,6 +60,8 @@ pub struct Surge {
     /// The packets of a warm-up that has shown a flood. `excess` includes the ordinary ones among them,
     /// if the baseline was learned from a partial epoch.
     pub rejected_packets: f32,
+    /// Several IPv6 addresses share the key of an address. This one has most of its packets, if any has.
+    pub main_address: u128,
 }
 
 /// The surges of one epoch.
@@ -109,6 +111,8 @@ struct Traffic {
     samples: f32,
     packets: f32,
     warm_up: Option<Box<WarmUp>>,
+    /// The candidate of Boyer and Moore's majority vote among the destinations of those records, and its lead.
+    main_address: (u128, f32),
     /// A limit on the baseline's rise, and the epochs until the flood's last bucket is complete.
     rise_limit: Option<(f32, u32)>,
     /// Whether any record went to used space. Only those count for a region.
@@ -247,6 +251,13 @@ impl Destinations {
         row.add_to_buckets(&mut traffic.buckets);
         traffic.samples += row.samples;
         traffic.packets += row.estimated_packets;
+        let (address, (candidate, lead)) = ({ row.destination }.into(), traffic.main_address);
+        let lead = if address == candidate {
+            lead + row.estimated_packets
+        } else {
+            lead - row.estimated_packets
+        };
+        traffic.main_address = (if lead < 0.0 { address } else { candidate }, lead.abs());
         if row.is_initial() {
             let create_warm_up =
                 || WarmUp { added: Some(Volume::ZERO), ..WarmUp::default() }.into();
@@ -350,12 +361,12 @@ impl Destinations {
                 initial_packets,
                 trusts_warm_up,
                 rejected_packets,
+                main_address: traffic.main_address.0,
             };
             surges.by_key.insert(key, surge);
             match destination {
-                Destination::Address(index, _) => {
-                    let key = TrafficKey::new(Destination::Prefix(index), key.get_vector());
-                    *surges.address_excess.entry(key).or_default() += excess.packets;
+                Destination::Address(..) => {
+                    *surges.address_excess.entry(key.to_prefix()).or_default() += excess.packets;
                 }
                 Destination::Prefix(index) => {
                     surges.prefixes.insert(index);
@@ -408,7 +419,7 @@ impl Destinations {
         self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
         self.traffic.retain(|&key, traffic| {
             let threshold = rules.get_flood_threshold::<F>(key.get_destination());
-            (traffic.samples, traffic.packets) = (0.0, 0.0);
+            (traffic.samples, traffic.packets, traffic.main_address.1) = (0.0, 0.0, 0.0);
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
             if rules.has_baselines() && traffic.rise_limit.is_none() {
@@ -419,9 +430,8 @@ impl Destinations {
             }
             // The buckets from before a warm-up lack its exporter's traffic.
             let can_fall = !is_incomplete && traffic.warm_up.is_none();
-            // Without a limit, the baseline of a prefix would follow a slowly growing flood.
-            let is_prefix = matches!(key.get_destination(), Destination::Prefix(_));
-            let usual_limit = if is_prefix { MAX_UNATTRIBUTED_RISE } else { f32::INFINITY };
+            // Without a limit, the baseline of a prefix or address would follow a slowly growing flood.
+            let usual_limit = if key.is_region() { f32::INFINITY } else { MAX_UNATTRIBUTED_RISE };
             let max_rise = threshold * traffic.rise_limit.map_or(usual_limit, |limit| limit.0);
             for bucket in traffic.buckets.open_epoch(bucket_count) {
                 let rise = (bucket - traffic.baseline).combine_with(max_rise, f32::min);

@@ -25,8 +25,8 @@ pub struct FloodDetector {
 /// What a restart keeps: everything that was learned about ordinary traffic.
 #[derive(Default, Serialize, Deserialize)]
 pub struct SavedFloods {
-    ipv4: SavedTracker,
-    ipv6: SavedTracker,
+    ipv4: SavedTracker<Ipv4>,
+    ipv6: SavedTracker<Ipv6>,
     feeds: Feeds,
 }
 
@@ -53,8 +53,8 @@ impl FloodDetector {
     }
 
     pub fn add_counts(&mut self, counts: &Counts, rules: &Rules) {
-        self.ipv4.contacts.add_contacts(counts.ipv4.contacts.iter().map(|it| it.0), rules);
-        self.ipv6.contacts.add_contacts(counts.ipv6.contacts.iter().map(|it| it.0), rules);
+        self.ipv4.contacts.add_contacts(&counts.ipv4, rules);
+        self.ipv6.contacts.add_contacts(&counts.ipv6, rules);
         for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
             let warm_epoch_count =
                 if rules.has_baselines() { self.feeds.add_run(run) } else { u32::MAX };

@@ -151,19 +151,25 @@ impl Feeds {
             && self.feeds.values().any(|feed| feed.last_epoch.is_none())
     }
 
+    /// Forgets the feeds whose last record is too long before `epoch`, so that they get another warm-up.
+    pub fn expire_feeds(&mut self, epoch: Epoch, rules: &Rules) {
+        self.feeds.retain(|_, feed| {
+            let silent_epochs = feed.last_epoch.map_or(0, |last| epoch.0.abs_diff(last.0));
+            silent_epochs.saturating_mul(rules.epoch_seconds.into()) <= MAX_SILENCE_SECONDS
+        });
+    }
+
     /// Returns whether records may have been lost: `epoch` is partial, or the member has had no record
     /// for longer than any exporter waits between two exports.
     pub fn close_epoch(&mut self, epoch: Epoch, coverage: Coverage, rules: &Rules) -> bool {
         let elapsed_epochs = self.last_epoch.map_or(1, |last| epoch.0.wrapping_sub(last.0));
         let has_loss = coverage.has_loss || elapsed_epochs > rules.bucket_count.into();
-        self.feeds.retain(|_, feed| {
-            let silent_epochs = epoch.0.abs_diff(feed.last_epoch.get_or_insert(epoch).0);
-            silent_epochs.saturating_mul(rules.epoch_seconds.into()) <= MAX_SILENCE_SECONDS
-        });
+        self.expire_feeds(epoch, rules);
         if coverage.has_records || coverage.has_loss {
             self.last_epoch = Some(epoch);
         }
         for feed in self.feeds.values_mut() {
+            feed.last_epoch.get_or_insert(epoch);
             let added_age = if feed.age > 0 && !has_loss { elapsed_epochs as u32 } else { 1 };
             feed.age = feed.age.saturating_add(added_age * u32::from(coverage.has_records));
             // The first record of a long flow may be among the lost ones, so its next one is initial.

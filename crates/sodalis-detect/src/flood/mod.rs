@@ -24,6 +24,7 @@ mod noise;
 mod partition;
 mod plain;
 mod profile;
+mod rate_table;
 mod regions;
 pub mod row;
 mod senders;

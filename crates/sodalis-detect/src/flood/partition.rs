@@ -13,10 +13,12 @@ use super::table::FloodTable;
 use super::usual_rates::{LearningContext, UsualRates};
 use super::votes::{HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet};
-use crate::settings::Rules;
+use crate::settings::{Rules, Structure};
 
 /// A prime, so that sources with a regular stride load the partitions evenly.
 pub const PARTITION_COUNT: usize = 127;
+/// The part of the memory for usual rates that those of the sources take.
+const SOURCE_RATE_DIVISOR: usize = 8;
 
 /// An IPv4 /16 or an IPv6 /24 is in one partition, because no rule relates hosts beyond those.
 #[inline(always)]
@@ -37,17 +39,22 @@ pub struct EpochContext<'a, F: AddressFamily> {
 #[derive(Default)]
 pub struct Partition<F: AddressFamily> {
     pub table: FloodTable<F>,
-    pub host_rates: UsualRates,
+    pub host_rates: UsualRates<F>,
     /// Of the sources that have several hosts.
-    pub source_rates: UsualRates,
+    pub source_rates: UsualRates<F>,
     pub held_votes: HeldVotes,
 }
 
 impl<F: AddressFamily> Partition<F> {
     /// Learns the usual rates of the closed epoch's senders, and adds the light ones to `destinations`.
-    pub fn learn_rates(&mut self, destinations: &mut Destinations, context: LearningContext) {
-        let [.., host_level] = *F::FAMILY.get_levels() else { return };
-        let learn_rate = |rates: &mut UsualRates, prefix: Prefix, rows: &[FloodRow<F>]| {
+    /// Returns the number of rates that were dropped at the memory limit.
+    pub fn learn_rates(
+        &mut self,
+        destinations: &mut Destinations,
+        context: LearningContext,
+    ) -> usize {
+        let [.., host_level] = *F::FAMILY.get_levels() else { return 0 };
+        let learn_rate = |rates: &mut UsualRates<F>, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
             // Most hosts with a single sample never return. Only a server's are worth an entry, because
             // two of them could make it a reflector; and those of DNS and NTP clients, whose retries look
@@ -73,6 +80,10 @@ impl<F: AddressFamily> Partition<F> {
                 learn_rate(&mut self.source_rates, source, rows);
             }
         }
+        let max_bytes = context.rules.get_budget_bytes(Structure::UsualRates) / PARTITION_COUNT;
+        let source_bytes = max_bytes / SOURCE_RATE_DIVISOR;
+        self.host_rates.finish_epoch(max_bytes - source_bytes, context)
+            + self.source_rates.finish_epoch(source_bytes, context)
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Senders<F: AddressFamily> {
     /// The traffic of the hosts and sources that recur too often to be spoofed, without [`LightSenders::Sources`].
     pub real_traffic: HashMap<TrafficKey, Buckets>,
     pub raised_floors: RaisedZones,
+    /// The senders that were spared only because the evidence for their innocence may have been lost.
+    pub unjudged_count: usize,
 }
 
 impl<F: AddressFamily> Senders<F> {
@@ -90,7 +92,9 @@ impl<F: AddressFamily> Senders<F> {
                 {
                     senders.add_sender(rows, true, |is_initial| match is_excluded {
                         true => History { packets: f32::INFINITY, ..History::default() },
-                        false => partition.host_rates.get_history(host, is_initial, epoch, rules),
+                        false => {
+                            partition.host_rates.get_history(host, rows, is_initial, epoch, rules)
+                        }
                     });
                 } else if !is_excluded {
                     light_rows.extend_from_slice(rows);
@@ -101,7 +105,7 @@ impl<F: AddressFamily> Senders<F> {
             {
                 let (rates, source) = (&partition.source_rates, rows[0].get_source());
                 senders.add_sender(&light_rows, false, |it| {
-                    rates.get_history(source, it, epoch, rules)
+                    rates.get_history(source, &light_rows, it, epoch, rules)
                 });
             }
         });

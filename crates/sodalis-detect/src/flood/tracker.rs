@@ -34,8 +34,6 @@ use crate::settings::{Rules, Structure};
 
 /// The observations that are converted and added together.
 const CHUNK_LENGTH: usize = 128;
-/// The memory of one usual rate in a hash table.
-const USUAL_RATE_BYTES: usize = 48;
 
 pub struct FloodTracker<F: AddressFamily> {
     excluded_hosts: RangeSet<F::Host>,
@@ -55,6 +53,8 @@ pub struct FloodTracker<F: AddressFamily> {
     incomplete_epoch_count: u32,
     /// The records of the open epoch that were too old to count.
     expired_record_count: u64,
+    /// The usual rates that were dropped since the last close.
+    dropped_rate_count: usize,
     pub noise_key: NoiseKey,
     pub parallelism: Parallelism,
 }
@@ -79,10 +79,11 @@ struct Shrinker {
 
 /// What a restart keeps.
 #[derive(Default, Serialize, Deserialize)]
-pub struct SavedTracker {
+#[serde(bound = "")]
+pub struct SavedTracker<F: AddressFamily> {
     baselines: Vec<SavedBaseline>,
     /// Of the hosts and of the sources in each partition.
-    usual_rates: Vec<[UsualRates; 2]>,
+    usual_rates: Vec<[UsualRates<F>; 2]>,
 }
 
 impl<F: AddressFamily> FloodTracker<F> {
@@ -100,6 +101,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             shrinker: Shrinker::default(),
             incomplete_epoch_count: 0,
             expired_record_count: 0,
+            dropped_rate_count: 0,
             noise_key,
             parallelism: Parallelism::SEQUENTIAL,
         }
@@ -244,7 +246,7 @@ impl<F: AddressFamily> FloodTracker<F> {
         output.report.activity.is_incomplete |=
             dropped_key_count > 0 || self.incomplete_epoch_count > 0;
         self.incomplete_epoch_count = self.incomplete_epoch_count.saturating_sub(1);
-        dropped_key_count + self.shrinker.dropped_count
+        dropped_key_count + self.shrinker.dropped_count + mem::take(&mut self.dropped_rate_count)
     }
 
     fn count_held_votes(&self) -> usize {
@@ -307,7 +309,11 @@ impl<F: AddressFamily> FloodTracker<F> {
                 }
                 (None, Some(vector)) if flooded.contains(&key) => (vector, MAX_UNATTRIBUTED_RISE),
                 _ if matches!(key.get_destination(), Destination::Address(..)) => {
-                    self.destinations.limit_rise(key, MAX_UNATTRIBUTED_RISE, rules);
+                    // A baseline that rose faster than its prefix's would make the whole prefix the flood's target.
+                    let is_attributed = attributed.contains_key(&key.to_prefix());
+                    let max_rise =
+                        if is_attributed { MAX_ATTRIBUTED_RISE } else { MAX_UNATTRIBUTED_RISE };
+                    self.destinations.limit_rise(key, max_rise, rules);
                     continue;
                 }
                 _ => continue,
@@ -323,6 +329,13 @@ impl<F: AddressFamily> FloodTracker<F> {
                 }
             }
         }
+        let unjudged_count: usize = senders.iter().map(|it| it.unjudged_count).sum();
+        if unjudged_count > 0 {
+            self.incomplete_epoch_count =
+                self.incomplete_epoch_count.max(rules.flood_window_epochs.max(1));
+            self.shrinker.dropped_count +=
+                if self.contacts.is_sampled() { unjudged_count } else { 0 };
+        }
         let mut raised = RaisedZones::default();
         senders.iter().for_each(|senders| raised.merge_zones(senders.raised_floors));
         for vector in self.spoofed.get_vectors().iter_flags() {
@@ -337,15 +350,12 @@ impl<F: AddressFamily> FloodTracker<F> {
             return;
         };
         self.contacts.open_epoch(rules);
-        let max_count = rules.get_budget_bytes(Structure::UsualRates)
-            / USUAL_RATE_BYTES
-            / (2 * PARTITION_COUNT);
         let held_count = self.count_held_votes();
         let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
         for partition in &mut self.partitions {
             if rules.has_baselines() {
-                let context = LearningContext { epoch, surges, rules, max_count };
-                partition.learn_rates(&mut self.destinations, context);
+                let context = LearningContext { epoch, surges, rules };
+                self.dropped_rate_count += partition.learn_rates(&mut self.destinations, context);
             }
             partition.table.open_epoch(surges, rules);
             if held_count > max_held_count
@@ -362,17 +372,16 @@ impl<F: AddressFamily> FloodTracker<F> {
     }
 
     /// Must follow [`Self::finish_close`].
-    pub fn save_state(&self, rules: &Rules) -> SavedTracker {
-        let copy_rates = |it: &Partition<F>| {
-            [&it.host_rates, &it.source_rates].map(|it| it.copy_heavy_rates(rules))
-        };
+    pub fn save_state(&self, rules: &Rules) -> SavedTracker<F> {
+        let copy_rates = |it: &Partition<F>| [it.host_rates.clone(), it.source_rates.clone()];
         SavedTracker {
             baselines: self.destinations.save_baselines(rules),
             usual_rates: self.partitions.iter().map(copy_rates).collect(),
         }
     }
 
-    pub fn restore_state(&mut self, saved: SavedTracker, rules: &Rules) {
+    pub fn restore_state(&mut self, saved: SavedTracker<F>, rules: &Rules) {
+        self.contacts.record_restart();
         self.destinations.restore_baselines(saved.baselines, rules);
         for (partition, rates) in self.partitions.iter_mut().zip(saved.usual_rates) {
             [partition.host_rates, partition.source_rates] = rates;

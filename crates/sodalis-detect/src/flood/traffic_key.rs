@@ -74,6 +74,16 @@ impl TrafficKey {
         Self(self.0 | (senders as u64) << LIGHT_SENDERS_SHIFT)
     }
 
+    /// Returns the key of the same vector for the prefix of an address.
+    pub fn to_prefix(self) -> Self {
+        match self.get_destination() {
+            Destination::Address(index, _) => {
+                Self::new(Destination::Prefix(index), self.get_vector())
+            }
+            _ => self,
+        }
+    }
+
     /// Returns the key of the same vector for the region of the destination.
     #[inline(always)]
     pub fn to_region<F: AddressFamily>(self) -> Self {

@@ -1,14 +1,14 @@
 //! The rate at which each sender ordinarily sends to the member.
 
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
 use super::buckets::Span;
+use super::classify::Purpose;
 use super::destinations::Surges;
-use super::row::{FloodRow, compute_mean_packets};
+use super::rate_table::RateTable;
+use super::row::{FloodRow, FlowKind, compute_mean_packets};
 use super::senders::PacketMix;
-use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
 
@@ -21,17 +21,20 @@ const PROBATION_TIME_CONSTANTS: u32 = 2;
 /// A sender with this many times as much traffic outside surges merely has their target among its clients.
 const MIN_ORDINARY_FACTOR: f32 = 7.0;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct UsualRate {
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed)]
+pub struct UsualRate {
     /// The estimated packets of the sender's busy epochs, as of `last_epoch`.
-    packets: f32,
+    pub packets: f32,
     /// Both are the low bits of an epoch number.
-    first_epoch: u32,
-    last_epoch: u32,
+    pub first_epoch: u32,
+    pub last_epoch: u32,
     /// Whether all of it is from a warm-up, which may have seen the start of a flood.
-    is_provisional: bool,
+    pub is_provisional: bool,
     /// Whether its connections have carried data in any epoch.
-    has_carried_data: bool,
+    pub has_carried_data: bool,
+    /// Whether it has sent a row of [`is_datagram_answer`] in any epoch.
+    pub has_answered: bool,
 }
 
 /// What the member knows about a sender.
@@ -42,18 +45,27 @@ pub struct History {
     /// Whether it has a usual rate, and has been known for a time constant.
     pub is_established: bool,
     pub has_carried_data: bool,
+    /// Whether `packets` is only the highest rate that the table may have dropped for it.
+    pub is_upper_bound: bool,
 }
 
 impl UsualRate {
-    fn get_packets(&self, epoch: Epoch, rules: &Rules) -> f32 {
+    pub fn get_packets(&self, epoch: Epoch, rules: &Rules) -> f32 {
         let age = (epoch.0 as u32).abs_diff(self.last_epoch) as f32;
         self.packets * (-age / (MEMORY_TIME_CONSTANTS * rules.baseline_epochs as f32)).exp()
     }
 }
 
+/// Returns whether `row` is a server's answer in another protocol than TCP.
+fn is_datagram_answer<F: AddressFamily>(row: &FloodRow<F>) -> bool {
+    matches!(row.purpose, Purpose::Amplified | Purpose::Answer | Purpose::Lookup)
+        && row.flow_kind != FlowKind::Tcp
+}
+
 /// The usual rates of prefixes of one length.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UsualRates(HashMap<u64, UsualRate>);
+#[serde(bound = "")]
+pub struct UsualRates<F: AddressFamily>(RateTable<F>);
 
 /// The closed epoch from which rates are learned.
 #[derive(Clone, Copy)]
@@ -61,37 +73,45 @@ pub struct LearningContext<'a> {
     pub epoch: Epoch,
     pub surges: &'a Surges,
     pub rules: &'a Rules,
-    /// The most entries of one [`UsualRates`].
-    pub max_count: usize,
 }
 
-impl UsualRates {
-    /// Returns the history of the prefix at `index`. If its current traffic `is_initial`, what the warm-up
-    /// has learned does not count.
+impl<F: AddressFamily> UsualRates<F> {
+    /// Returns the history of the prefix at `index`, which has sent `rows`. If those are `is_initial`, what the
+    /// warm-up has learned does not count.
     pub fn get_history(
         &self,
         index: u64,
+        rows: &[FloodRow<F>],
         is_initial: bool,
         epoch: Epoch,
         rules: &Rules,
     ) -> History {
-        let rate = self.0.get(&index).filter(|rate| !(is_initial && rate.is_provisional));
-        rate.map_or_else(History::default, |rate| History {
+        let rate = self.0.get_rate(index).filter(|rate| !(is_initial && rate.is_provisional));
+        let history = rate.map_or_else(History::default, |rate| History {
             packets: rate.get_packets(epoch, rules),
             is_established: rate.packets > 0.0
                 && (epoch.0 as u32).wrapping_sub(rate.first_epoch) >= rules.baseline_epochs,
             has_carried_data: rate.has_carried_data,
-        })
+            is_upper_bound: false,
+        });
+        let bound = self.0.get_bound(rows.iter().any(is_datagram_answer)).get_packets(epoch, rules);
+        History {
+            packets: history.packets.max(bound),
+            is_upper_bound: bound > history.packets,
+            ..history
+        }
     }
 
     /// Raises the rate of the prefix at `index` towards that of its `rows` of the closed epoch, or to
     /// that rate at once if they belong to a warm-up. A flooder that `has_vote` loses its usual rate.
-    pub fn learn_rows<'a, F: AddressFamily>(
+    ///
+    /// An epoch's calls must be in ascending order of `index`, and take effect with [`Self::finish_epoch`].
+    pub fn learn_rows<'a>(
         &mut self,
         index: u64,
         rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
         has_vote: bool,
-        LearningContext { epoch, surges, rules, max_count }: LearningContext,
+        LearningContext { epoch, surges, rules }: LearningContext,
     ) {
         let Some(span) = rows.clone().map(FloodRow::get_span).reduce(Span::extend_to) else {
             return;
@@ -109,15 +129,12 @@ impl UsualRates {
         }
         let is_surging = surging_packets * MIN_ORDINARY_FACTOR > ordinary_packets;
         if has_vote && (is_surging || surging_packets == 0.0) {
-            self.0.remove(&index);
-            return;
-        }
-        if self.0.len() >= max_count && !self.0.contains_key(&index) {
-            super::evict_lighter_half(&mut self.0, |rate| rate.get_packets(epoch, rules));
+            return self.0.queue_update(index, None);
         }
         let (packets, now) = (compute_mean_packets(rows.clone()), epoch.0 as u32);
         let new_rate = UsualRate { first_epoch: now, is_provisional: true, ..UsualRate::default() };
-        let rate = self.0.entry(index).or_insert(new_rate);
+        let mut rate = self.0.get_rate(index).unwrap_or(new_rate);
+        rate.has_answered |= rows.clone().any(is_datagram_answer);
         let probation_epochs = PROBATION_TIME_CONSTANTS.saturating_mul(rules.baseline_epochs);
         let is_initial = rows.clone().any(FloodRow::is_initial);
         rate.is_provisional &= is_initial;
@@ -129,16 +146,20 @@ impl UsualRates {
         } else {
             (span.count_epochs() / rules.baseline_epochs as f32).min(1.0)
         };
-        let usual_packets = rate.get_packets(epoch, rules);
+        let mut usual_packets = rate.get_packets(epoch, rules);
+        // If rates are dropped faster than they are learned, a steady sender must not start from 0 each time.
+        let bound = self.0.get_bound(rate.has_answered);
+        if weight > 0.0 && now.wrapping_sub(bound.last_epoch) <= rules.baseline_epochs / 4 {
+            usual_packets = usual_packets.max(bound.packets.min(packets));
+        }
         rate.packets = usual_packets + weight * (packets - usual_packets).max(0.0);
         rate.has_carried_data = rate.has_carried_data || PacketMix::from_rows(rows).carries_data;
         rate.last_epoch = now;
+        self.0.queue_update(index, Some(rate));
     }
 
-    /// Returns the rates that are worth saving. The others are too low to excuse a direct sender.
-    pub fn copy_heavy_rates(&self, rules: &Rules) -> Self {
-        let rates = self.0.iter().map(|(&index, &rate)| (index, rate));
-        let min_packets = rules.flood_min_source_packets / MIN_GROWTH;
-        Self(rates.filter(|(_, rate)| rate.packets > min_packets).collect())
+    /// Applies what the epoch has taught, within `max_bytes`. Returns the number of dropped rates.
+    pub fn finish_epoch(&mut self, max_bytes: usize, context: LearningContext) -> usize {
+        self.0.apply_updates(max_bytes / RateTable::<F>::ENTRY_BYTES, context.epoch, context.rules)
     }
 }

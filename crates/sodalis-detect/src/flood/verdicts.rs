@@ -2,7 +2,7 @@
 
 use sodalis_sketch::Vector;
 
-use super::classify::Purpose;
+use super::classify::{Purpose, QUIC_PORT};
 use super::contacts::{hash_peer, hash_server};
 use super::partition::EpochContext;
 use super::profile::{Flows, Profile, Size};
@@ -15,6 +15,8 @@ use crate::address::AddressFamily;
 /// legitimate senders have much traffic.
 pub const MIN_GROWTH: f32 = 4.0;
 const MIN_AMBIGUOUS_GROWTH: f32 = 32.0;
+/// The most by which a sender is taken to exceed a usual rate that was dropped, if it is like innocent senders.
+const MAX_FORGOTTEN_GROWTH: f32 = 8.0 * MIN_AMBIGUOUS_GROWTH;
 /// The most requests of the clients behind one NAT address, in `flood_min_source_packets_per_second`.
 const MAX_CLIENT_RATE: f32 = 20.0;
 /// The packets a second of a voice or game stream, and of a stream of larger packets with one length.
@@ -25,11 +27,12 @@ const MIN_EXPECTED_PAIRS: f32 = 9.0;
 const MIN_SAMPLES_PER_STRAY_SEGMENT: f32 = 128.0;
 /// Resolvers accept answers of at most 1,232 bytes, which make packets of at most this length.
 const MAX_REQUESTED_DNS_BYTES: u16 = 1280;
-const QUIC_PORT: u16 = 443;
 
 pub enum Verdict {
     /// Too little traffic to tell.
     Unknown,
+    /// It would be a suspect, but its usual rate may have been dropped.
+    Forgotten,
     /// Legitimate traffic. It raises the requirements for the suspects of this shape and target,
     /// because sampling hides the same signs of innocence in some other senders.
     Innocent(Shape),
@@ -50,6 +53,9 @@ pub struct Suspicion {
     pub request_port: Option<u16>,
     /// Its part of the proof that the ports of its group are random. It is 1 if none is needed.
     pub proof: f32,
+    /// Whether the member may have lost a contact with it, or the entry by which it is an established sender.
+    pub may_lack_contact: bool,
+    pub may_lack_history: bool,
 }
 
 /// Judges the `rows` of one vector from `sender` to one target, which may be one address.
@@ -204,7 +210,11 @@ impl<F: AddressFamily> Case<'_, F> {
         if !(has_samples && has_rate && sender.growth > min_growth) {
             // The target is a resolver, or receives streams.
             let casts_doubt = shape == Shape::Lookups || (is_stream && has_samples && has_rate);
-            return if casts_doubt { Verdict::Innocent(shape) } else { Verdict::Unknown };
+            return match has_samples && has_rate && sender.history.is_upper_bound {
+                _ if casts_doubt => Verdict::Innocent(shape),
+                true => Verdict::Forgotten,
+                false => Verdict::Unknown,
+            };
         }
         // These may be the acknowledgements of a download.
         let has_quic_headers = profile.port == Some(QUIC_PORT) && profile.size <= Size::Header;
@@ -246,6 +256,10 @@ impl<F: AddressFamily> Case<'_, F> {
             is_like_client: is_like_client && !is_crafted,
             request_port: profile.port.filter(|_| matches!(shape, Shape::ManyFlows | Shape::Spray)),
             proof,
+            may_lack_contact: (!is_crafted && shape != Shape::Control)
+                && self.context.contacts.may_lack_contact(self.rows),
+            may_lack_history: (!is_crafted && !shape.is_reflection())
+                && (sender.history.is_upper_bound && sender.growth <= MAX_FORGOTTEN_GROWTH),
         };
         Verdict::Suspect(shape, suspicion)
     }

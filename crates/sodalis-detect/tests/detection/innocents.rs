@@ -1,5 +1,7 @@
 //! Innocent sources that the plain rules list and the default ones do not.
 
+mod flood_targets;
+mod forgotten_evidence;
 mod misread_records;
 mod spoofed_shapes;
 

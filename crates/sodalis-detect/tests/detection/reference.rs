@@ -212,7 +212,8 @@ fn arbitrary_counts_do_not_panic() {
         let mut draw_bytes = |length| -> Vec<u8> {
             (0..length).map(|_| *[0, 0x2a, 0xff, rng.random()].choose(&mut rng).unwrap()).collect()
         };
-        let lists = [31, 33, 12, 4, 4, 47, 49, 28, 8, 4, 16].map(|size| draw_bytes(size * 3000));
+        let lists =
+            [31, 33, 12, 4, 4, 4, 47, 49, 28, 8, 4, 4, 16].map(|size| draw_bytes(size * 3000));
         let encoded = postcard::to_stdvec(&(lists, [0u8, 0, 0, 1]));
         let counts: Counts = postcard::from_bytes(&encoded.unwrap()).unwrap();
         let mut member = Member::with_memory_limit(4);

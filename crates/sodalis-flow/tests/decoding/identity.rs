@@ -91,3 +91,42 @@ fn further_exporter_keeps_its_own_id_between_the_exports_of_a_slow_one() {
         }
     }
 }
+
+#[test]
+fn sflow_agents_that_state_one_address_differ_by_their_source() {
+    let mut decoder = TestDecoder::create_for_member().0;
+    let ids = [(0, 1), (10, 1), (15, 2), (20, 1), (25, 2)].map(|(seconds, last_byte)| {
+        let (source, millis) =
+            (([192, 0, 2, last_byte], 6343).into(), EXPORT_MILLIS + 1000 * seconds);
+        let mut datagram = encode_sflow(&[]);
+        datagram[8..12].copy_from_slice(&[127, 0, 0, 1]);
+        decoder.decode_datagram(source, millis, &datagram, &mut Vec::new()).unwrap();
+        decoder.get_last_exporter_id()
+    });
+    assert_ne!(ids[0], ids[2]);
+    assert_eq!(ids, [0, 0, 2, 0, 2].map(|index| ids[index]));
+}
+
+#[test]
+fn setting_that_changes_rates_gives_the_exporter_another_id() {
+    let mut decoder = TestDecoder::create_for_member();
+    let mut identify_exporter = |setting: &str| {
+        let settings = toml::from_str(&format!("address = '0.0.0.0/0'\n{setting}")).unwrap();
+        decoder.0.replace_exporters(vec![settings]);
+        decoder.decode_flow(&[]);
+        decoder.0.get_last_exporter_id()
+    };
+    let settings = [
+        "",
+        "sampling_interval = 1000",
+        "sampling_interval = 100",
+        "default_sampling_interval = 1000",
+        "export_interval = 5",
+        "direction = 'egress'",
+        "external_interfaces = [0]",
+        "ignored_destinations = ['10.0.0.0/8']",
+    ];
+    let ids = settings.map(&mut identify_exporter);
+    assert_eq!(std::collections::BTreeSet::from(ids).len(), settings.len());
+    assert_eq!(settings.map(identify_exporter), ids);
+}

@@ -128,3 +128,27 @@ fn old_record_beside_recent_ones_keeps_its_age() {
         assert_eq!(u64::from(records[0].age_millis), age_millis);
     }
 }
+
+#[test]
+fn exporter_whose_records_never_last_has_no_times() {
+    // With uptimes in seconds, a record of a minute seems to last 60 ms.
+    for (setting, first_millis, stated_millis, expected_millis) in [
+        ("", 0, 0, [0, 60_000]),
+        ("", 60, 60, [60, 60_000]),
+        ("export_interval = 5", 0, 0, [5000, 5000]),
+        ("", 900, 0, [900, 0]),
+        ("export_interval = 5", 900, 0, [900, 0]),
+    ] {
+        let policy = parse_policy(&[&format!("address = '0.0.0.0/0'\n{setting}")]);
+        let mut decoder = TestDecoder(Decoder::new(policy));
+        let durations = [(0, first_millis), (70, stated_millis)].map(|(seconds, millis)| {
+            let end_millis = EXPORT_MILLIS + 1000 * seconds;
+            let sets =
+                encode_flow(&[(2, 4, 12), (152, 8, end_millis - millis), (153, 8, end_millis)]);
+            decoder.decode_at(seconds, &sets)[0].duration_millis
+        });
+        assert_eq!(durations, expected_millis.map(Some), "{setting:?} {first_millis}");
+        let has_warning = decoder.join_warnings().contains("`export_interval`");
+        assert_eq!(has_warning, expected_millis[1] == 60_000);
+    }
+}

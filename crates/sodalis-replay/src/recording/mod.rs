@@ -203,6 +203,7 @@ impl Recording {
         if !files.iter().any(|file| file.epochs.contains_key(&epoch)) {
             return Ok(None);
         }
+        detector.skip_to_epoch(epoch);
         for file in files {
             let Some(input_index) = file.input_index else { continue };
             let extents = file.epochs.get(&epoch).into_iter().flatten();

@@ -1,0 +1,264 @@
+//! Full tables, restarts and outages list no innocent sender, and hide no flood.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+
+use rand::{Rng, SeedableRng};
+use sodalis_detect::{EpochReport, Warning};
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::Vector;
+
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+const VICTIM: IpAddr = IpAddr::V4(Ipv4Addr::new(198, 18, 1, 1));
+/// The first octets of the innocent servers and of the attackers.
+const INNOCENT: u8 = 46;
+const ATTACKER: u8 = 45;
+const DEFAULT_FAMILY_LIMIT_MIB: u32 = 1024;
+
+/// Returns hosts of `first_octet`.0.0.0/8 that are too far apart to look spoofed.
+fn list_spread_hosts(first_octet: u8, count: u32) -> impl Iterator<Item = IpAddr> + Clone {
+    (0..count).map(move |index| [first_octet, index as u8, (index >> 8) as u8 * 16, 7].into())
+}
+
+fn get_peer(index: u32) -> IpAddr {
+    Ipv4Addr::from_bits((64 << 24) + index.wrapping_mul(0x9e37_79b1) % (1 << 29)).into()
+}
+
+fn get_customer(index: u32) -> IpAddr {
+    [198, 18, 2 + (index % 100) as u8, 1].into()
+}
+
+fn create_client_data(index: u32) -> FlowRecord {
+    let syn = create_syn(get_peer(index), get_customer(index), 443);
+    FlowRecord { tcp_flags: Some(SYN | ACK | PSH), packets: Some(3), bytes: Some(1800), ..syn }
+}
+
+fn create_answers(first_octet: u8, count: u32, port: u16, packets: u64) -> Vec<FlowRecord> {
+    let create_record = |source| create_udp(source, VICTIM, (port, 40_000), packets, 150);
+    list_spread_hosts(first_octet, count).map(create_record).collect()
+}
+
+/// Returns the number of listed innocent hosts, and that of the listed attackers.
+fn count_listed(output: &EpochReport) -> [usize; 2] {
+    let hosts = list_hosts(&output.report);
+    [INNOCENT, ATTACKER]
+        .map(|octet| hosts.iter().filter(|host| host.starts_with(&format!("{octet}."))).count())
+}
+
+fn has_memory_warning(output: &EpochReport) -> bool {
+    output.evidence.warnings.iter().any(|it| matches!(it, Warning::MemoryLimitReached { .. }))
+}
+
+fn restart_with_limit(member: &mut Member, family_limit_mib: u32, skipped_count: u64) {
+    let saved = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+    let epoch = member.epoch + skipped_count;
+    *member = Member { epoch, ..Member::with_memory_limit(family_limit_mib) };
+    member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+}
+
+/// Runs `epoch_count` epochs of 50 usual time servers and `peer_count` new peers each, and then a flood of
+/// reflectors with 2 samples and of SYN flooders. Returns the report of the flood.
+fn flood_beside_peers(
+    family_limit_mib: u32,
+    (epoch_count, peer_count): (u32, u32),
+    create_peer_record: fn(u32) -> FlowRecord,
+    reflector_samples: u64,
+) -> (EpochReport, bool) {
+    let (mut member, mut has_warning) = (Member::with_memory_limit(family_limit_mib), false);
+    let servers = create_answers(INNOCENT, 50, 123, 1);
+    for index in 0..epoch_count {
+        member.add_records((index * peer_count..(index + 1) * peer_count).map(create_peer_record));
+        has_warning |= has_memory_warning(&member.run_epoch(servers.clone()));
+    }
+    let bots = (0..20).map(|index| {
+        let syns = create_traffic(Vector::Syn, [ATTACKER, index, 1, 1].into(), VICTIM, 5000);
+        FlowRecord { bytes: syns.packets.map(|packets| 60 * packets), ..syns }
+    });
+    member.add_records(bots.chain(create_answers(ATTACKER, 1000, 123, reflector_samples)));
+    (member.run_epoch(create_answers(INNOCENT, 50, 123, 2)), has_warning)
+}
+
+#[test]
+fn usual_servers_are_spared_beside_any_number_of_clients() {
+    let (output, has_warning) = flood_beside_peers(8, (30, 8000), create_client_data, 2);
+    assert_eq!(count_listed(&output), [0, 1020]);
+    assert!(has_warning);
+}
+
+#[test]
+fn usual_servers_are_spared_beside_any_number_of_heavier_servers() {
+    let create_record =
+        |index| create_udp(get_peer(index), get_customer(index), (123, 40_000), 2, 76);
+    let (output, has_warning) = flood_beside_peers(8, (30, 8000), create_record, 10);
+    assert_eq!(count_listed(&output), [0, 1020]);
+    assert!(has_warning && output.report.activity.is_incomplete);
+}
+
+#[test]
+fn forgotten_clients_that_retry_beside_established_ones_are_spared() {
+    let mut member = Member::with_memory_limit(8);
+    let clients = Vec::from_iter(list_spread_hosts(INNOCENT, 200));
+    for index in 0..35 {
+        // The table keeps only the first 20 of these clients.
+        let connections = clients.iter().zip(0..).map(|(&src_addr, client_index)| FlowRecord {
+            src_addr,
+            packets: Some(if client_index < 20 { 100 } else { 2 }),
+            ..create_client_data(0)
+        });
+        member.add_records(connections.take(if index < 5 { 200 } else { 20 }));
+        member.run_epoch((index * 8000..(index + 1) * 8000).map(create_client_data));
+    }
+    let retries = clients.into_iter().map(|client| FlowRecord {
+        packets: Some(50),
+        bytes: Some(3000),
+        ..create_syn(client, VICTIM, 443)
+    });
+    assert_eq!(count_listed(&member.run_epoch(retries)), [0, 0]);
+}
+
+#[test]
+fn usual_rates_of_two_million_clients_fit_into_the_default_memory() {
+    let (output, has_warning) =
+        flood_beside_peers(DEFAULT_FAMILY_LIMIT_MIB, (4, 500_000), create_client_data, 2);
+    assert_eq!(count_listed(&output), [0, 1020]);
+    assert!(!has_warning && !output.report.activity.is_incomplete);
+}
+
+#[test]
+fn restart_keeps_the_rates_of_light_servers() {
+    let unsample = |record| FlowRecord { sampling_interval: NonZeroU32::new(1), ..record };
+    let servers = Vec::from_iter(create_answers(INNOCENT, 50, 123, 100).into_iter().map(unsample));
+    let mut member = create_member();
+    (0..20).for_each(|_| _ = run_records(&mut member, servers.clone()));
+    restart_member(&mut member, 1);
+    for _ in 0..10 {
+        let output =
+            member.run_epoch([servers.clone(), create_answers(ATTACKER, 300, 123, 5)].concat());
+        assert_eq!(count_listed(&output), [0, 300]);
+    }
+}
+
+#[test]
+fn first_epoch_after_a_long_outage_is_a_warm_up() {
+    let (mut member, servers) = (create_idle_member(), create_answers(INNOCENT, 500, 123, 2));
+    run_idle_epochs(&mut member, 30);
+    restart_member(&mut member, 720);
+    member.detector.skip_to_epoch(member.epoch + 1);
+    for _ in 0..20 {
+        assert_eq!(count_listed(&member.run_epoch(servers.clone())), [0, 0]);
+    }
+    let flood = create_answers(ATTACKER, 500, 123, 4);
+    assert_eq!(count_listed(&member.run_epoch([servers, flood].concat())), [0, 500]);
+}
+
+fn create_requests(count: u32, port: u16) -> impl Iterator<Item = FlowRecord> {
+    list_spread_hosts(INNOCENT, count).map(move |it| create_udp(VICTIM, it, (40_000, port), 1, 90))
+}
+
+const OUTBOUND_KINDS: [fn(u32) -> FlowRecord; 3] = [
+    |index| create_syn(get_customer(index), get_peer(index), 443),
+    |index| create_udp(get_customer(index), get_peer(index), (40_000, 50_000), 1, 300),
+    |index| create_udp(get_customer(index), get_peer(index), (40_000, 53), 1, 80),
+];
+
+/// Asks 500 agents, and sends `outbound_count` other records in each of 5 epochs. Returns the report for `answers`.
+fn answer_after_outbound_records(
+    family_limit_mib: u32,
+    outbound_count: u32,
+    create_outbound: fn(u32) -> FlowRecord,
+    answers: Vec<FlowRecord>,
+) -> EpochReport {
+    let mut member = Member::with_memory_limit(family_limit_mib);
+    run_idle_epochs(&mut member, 4);
+    member.add_records(create_requests(500, 161));
+    for index in 0..5 {
+        member
+            .run_epoch((index * outbound_count..(index + 1) * outbound_count).map(create_outbound));
+    }
+    member.run_epoch(answers)
+}
+
+#[test]
+fn asked_servers_are_spared_beside_any_outbound_traffic() {
+    for (kind_index, create_outbound) in OUTBOUND_KINDS.into_iter().enumerate() {
+        let run = |answers| answer_after_outbound_records(8, 10_000, create_outbound, answers);
+        let output = run(create_answers(INNOCENT, 500, 161, 5));
+        assert_eq!(count_listed(&output), [0, 0], "kind_index={kind_index}");
+        // Only other requests to reflection protocols displace those to the agents.
+        assert_eq!(output.report.activity.is_incomplete, kind_index == 2);
+        assert_eq!(has_memory_warning(&output), kind_index == 2);
+        let output = run(create_answers(ATTACKER, 2000, 161, 5));
+        assert_eq!(count_listed(&output), [0, 2000], "kind_index={kind_index}");
+    }
+}
+
+#[test]
+#[ignore = "extended: sends 300M records"]
+fn asked_servers_are_spared_at_two_million_outbound_records_a_second() {
+    for create_outbound in OUTBOUND_KINDS {
+        let answers = create_answers(INNOCENT, 500, 161, 5);
+        let output = answer_after_outbound_records(
+            DEFAULT_FAMILY_LIMIT_MIB,
+            20_000_000,
+            create_outbound,
+            answers,
+        );
+        assert_eq!(count_listed(&output), [0, 0]);
+    }
+}
+
+#[test]
+fn servers_that_were_asked_before_a_restart_are_spared() {
+    let mut member = create_member();
+    run_idle_epochs(&mut member, 30);
+    member.run_epoch(create_requests(500, 161));
+    restart_member(&mut member, 1);
+    let mut run_epoch = |answers: Vec<FlowRecord>, duration_millis| {
+        let answers = answers.into_iter().map(|it| FlowRecord { duration_millis, ..it });
+        count_listed(&member.run_epoch(answers.chain((0..10).map(OUTBOUND_KINDS[0]))))
+    };
+    (0..3).for_each(|_| _ = run_epoch(Vec::new(), None));
+    assert_eq!(run_epoch(create_answers(INNOCENT, 500, 161, 25), Some(50_000)), [0, 0]);
+    assert_eq!(run_epoch(create_answers(ATTACKER, 500, 123, 15), Some(0)), [0, 500]);
+}
+
+/// Each seed draws the servers' rate and sampling, the ordinary peers, the memory, and the time and length of a fault.
+#[test]
+fn no_fault_lists_a_usual_server() {
+    for seed in 0..48 {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let sampling_interval = NonZeroU32::new(10_u32.pow(rng.random_range(0..4)));
+        let servers = create_answers(INNOCENT, 50, 123, rng.random_range(2..40));
+        let servers =
+            Vec::from_iter(servers.into_iter().map(|it| FlowRecord { sampling_interval, ..it }));
+        let mut family_limit_mib = 4 << rng.random_range(0..6);
+        let (peer_count, fault_index) = (rng.random_range(0..3000), rng.random_range(20..36));
+        let mut member = Member::with_memory_limit(family_limit_mib);
+        let mut listed_counts = BTreeSet::new();
+        for index in 0..40 {
+            if index == fault_index {
+                let skipped_count = [0, 3, 30, 170][rng.random_range(0..4)];
+                match seed % 3 {
+                    0 => restart_with_limit(&mut member, family_limit_mib, skipped_count),
+                    1 => (0..skipped_count).for_each(|_| _ = member.run_epoch([])),
+                    _ => {
+                        family_limit_mib = 4;
+                        let mut settings = create_settings();
+                        settings.detection.memory_limit_mib = 2 * family_limit_mib;
+                        member.detector.update_settings(&Default::default(), &settings);
+                    }
+                }
+            }
+            member.add_records(
+                (index * peer_count..(index + 1) * peer_count).map(create_client_data),
+            );
+            let flood = create_answers(ATTACKER, if index < 30 { 0 } else { 300 }, 123, 10);
+            listed_counts
+                .insert(count_listed(&member.run_epoch([servers.clone(), flood].concat())));
+        }
+        assert_eq!(listed_counts, [[0, 0], [0, 300]].into(), "seed={seed}");
+    }
+}
