@@ -928,6 +928,10 @@ components:
         date: { type: string, format: date, description: Only in `days`. }
         first_seen: { type: string, format: date-time }
         last_seen: { type: string, format: date-time }
+        last_active_after:
+          type: string
+          format: date-time
+          description: Only in `/v1/own-sources`. The host sent its last reported traffic between this time and `last_seen`.
         epoch_count: { type: integer, description: "Exact for a host, /24 or /48; else a lower bound." }
         evidence: { type: object, required: [min_members, min_packets, kinds, vectors, services] }
     History:

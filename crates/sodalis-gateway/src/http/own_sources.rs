@@ -1,5 +1,7 @@
 //! `/v1/own-sources`: the released hosts in the member's address space, for its abuse desk.
 
+mod activity_period;
+
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
@@ -9,6 +11,7 @@ use sodalis_history::{PrefixReleases, RangeReleases};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Flag, FlagSet};
 
+pub use self::activity_period::OwnHost;
 use super::api::Api;
 use super::error::{ApiError, ApiResult};
 use super::explain::use_history;
@@ -17,7 +20,7 @@ use super::streaming::{JSON_LINES, stream_response};
 use super::xarf::Reporter;
 
 const CHUNK_ROW_COUNT: usize = 256;
-const CSV_HEADER: [&str; 9] = [
+const CSV_HEADER: [&str; 10] = [
     "prefix",
     "first_seen",
     "last_seen",
@@ -27,6 +30,7 @@ const CSV_HEADER: [&str; 9] = [
     "kinds",
     "vectors",
     "services",
+    "last_active_after",
 ];
 
 #[derive(Default, Deserialize)]
@@ -79,7 +83,8 @@ pub async fn export_own_sources(
     let matches = Vec::from_iter(candidates.filter(is_match));
     let match_count = matches.len();
     let page = matches.into_iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX));
-    let hosts = Vec::from_iter(page.copied());
+    let consortium = views.gateway.get_consortium();
+    let hosts = Vec::from_iter(page.map(|&row| OwnHost::new(row, &consortium)));
     let byte_count = size_of_val(&hosts[..]);
     let hosts = api.budget.charge_value(hosts, byte_count)?;
     let (content_type, head, tail) = match format {
@@ -110,7 +115,7 @@ pub async fn export_own_sources(
 
 fn write_json_rows(
     output: &mut Vec<u8>,
-    hosts: &[PrefixReleases],
+    hosts: &[OwnHost],
     is_first_chunk: bool,
 ) -> serde_json::Result<()> {
     hosts.iter().enumerate().try_for_each(|(index, host)| {
@@ -120,13 +125,13 @@ fn write_json_rows(
 }
 
 /// Every field is a number, an address, a time or fixed names, so none can start a formula.
-fn write_csv_rows(output: &mut Vec<u8>, hosts: &[PrefixReleases]) -> csv::Result<()> {
+fn write_csv_rows(output: &mut Vec<u8>, hosts: &[OwnHost]) -> csv::Result<()> {
     fn join_names<F: Flag>(flags: FlagSet<F>) -> String {
         Vec::from_iter(flags.iter_flags().map(F::get_name)).join(" ")
     }
     let mut writer =
         csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
-    for PrefixReleases { prefix, releases } in hosts {
+    for OwnHost { row: PrefixReleases { prefix, releases }, last_active_after, .. } in hosts {
         let evidence = releases.counts.evidence;
         writer.serialize((
             (prefix, releases.first_seen, releases.last_seen, releases.counts.epoch_count),
@@ -136,6 +141,7 @@ fn write_csv_rows(output: &mut Vec<u8>, hosts: &[PrefixReleases]) -> csv::Result
                 join_names(evidence.vectors),
                 join_names(evidence.services),
             ),
+            last_active_after,
         ))?;
     }
     Ok(writer.flush()?)

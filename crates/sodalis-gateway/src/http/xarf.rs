@@ -7,9 +7,10 @@ use anyhow::ensure;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use sodalis_blocklist::{Evidence, format_address_or_prefix};
-use sodalis_history::PrefixReleases;
 use sodalis_protocol::{Digest, Name};
 use sodalis_sketch::{Flag, FlagSet, Kind, Vector};
+
+use super::own_sources::OwnHost;
 
 const XARF_VERSION: &str = "4.2.0";
 /// The format requires a contact. RFC 2606 reserves this domain, so no mail reaches a stranger.
@@ -36,11 +37,7 @@ impl Reporter {
     }
 
     /// Writes one line for each of `hosts`.
-    pub fn write_reports(
-        &self,
-        output: &mut Vec<u8>,
-        hosts: &[PrefixReleases],
-    ) -> serde_json::Result<()> {
+    pub fn write_reports(&self, output: &mut Vec<u8>, hosts: &[OwnHost]) -> serde_json::Result<()> {
         hosts.iter().try_for_each(|host| {
             serde_json::to_writer(&mut *output, &self.create_report(host)?)?;
             output.push(b'\n');
@@ -48,30 +45,40 @@ impl Reporter {
         })
     }
 
-    fn create_report(&self, host: &PrefixReleases) -> serde_json::Result<Value> {
-        let (releases, evidence) = (&host.releases, host.releases.counts.evidence);
-        let payload = serde_json::to_vec(host)?;
+    fn create_report(&self, host: &OwnHost) -> serde_json::Result<Value> {
+        let (releases, evidence) = (&host.row.releases, host.row.releases.counts.evidence);
         // A repeated export has the same ids, by which a ticket system drops the duplicates.
-        let hash =
-            Digest::hash_value("sodalis xarf report v1", &(self.0["org"].as_str(), &payload));
+        let identity = (self.0["org"].as_str(), serde_json::to_vec(&host.row)?);
+        let hash = Digest::hash_value("sodalis xarf report v1", &identity);
         let id_bytes = std::array::from_fn(|index| hash.0[index]);
-        let tags = (list_tags("kind", evidence.kinds).chain(list_tags("vector", evidence.vectors)))
-            .chain(list_tags("service", evidence.services));
+        // Results have kinds for each host, and the other labels only for a whole /24 or /48.
+        let tags = list_tags("kind", evidence.kinds)
+            .chain(list_tags("prefix-vector", evidence.vectors))
+            .chain(list_tags("prefix-service", evidence.services));
+        let activity = match Vec::from_iter(evidence.kinds.iter_flags().map(Kind::get_name)) {
+            names if names.is_empty() => "a scan or flood".to_owned(),
+            names => names.join(", "),
+        };
         let description = format!(
-            "At least {} networks reported this source between {} and {} for: {}. The evidence is \
-             from flow records, so another sender may have spoofed the address.",
-            evidence.min_members,
+            "At least {} networks reported this source between {} and {} for: {activity}. It sent its \
+             last reported traffic between {} and {2}. Its /{}, which includes its neighbours, was \
+             reported by at least {} networks for: {}. The evidence is from flow records, so another \
+             sender may have spoofed the address.",
+            host.min_reporters.min(evidence.min_members.into()),
             releases.first_seen,
             releases.last_seen,
+            host.last_active_after,
+            if host.row.prefix.addr().is_ipv4() { 24 } else { 48 },
+            evidence.min_members,
             evidence.format_flags()
         );
         Ok(json!({
             "xarf_version": XARF_VERSION,
             "report_id": uuid::Builder::from_random_bytes(id_bytes).into_uuid().to_string(),
-            "timestamp": releases.last_seen,
+            "timestamp": host.estimated_time,
             "reporter": self.0,
             "sender": self.0,
-            "source_identifier": format_address_or_prefix(host.prefix),
+            "source_identifier": format_address_or_prefix(host.row.prefix),
             "category": "reputation",
             "type": "blocklist",
             "threat_type": get_threat_type(&evidence),
@@ -81,7 +88,7 @@ impl Reporter {
             "evidence": [{
                 "content_type": "application/json",
                 "description": "The releases of this source, as /v1/own-sources lists them",
-                "payload": BASE64_STANDARD.encode(payload),
+                "payload": BASE64_STANDARD.encode(serde_json::to_vec(host)?),
             }],
         }))
     }

@@ -6,7 +6,6 @@ use std::convert::Infallible;
 use sodalis_protocol::Epoch;
 
 use super::MaterializedViews;
-use super::own_floods::END_EPOCH_COUNT;
 
 impl MaterializedViews {
     pub(super) async fn follow_own_floods(&self) -> Infallible {
@@ -14,8 +13,8 @@ impl MaterializedViews {
         loop {
             let (epoch, evidence) = evidence_watch.borrow_and_update().clone();
             if let Some(epoch) = epoch {
-                let timing = self.gateway.get_consortium().get_configuration(epoch).timing;
-                self.own_floods.add_evidence(epoch, &evidence, timing);
+                let consortium = self.gateway.get_consortium();
+                self.own_floods.add_evidence(epoch, &evidence, consortium.get_configuration(epoch));
             }
             evidence_watch.changed().await.expect("the intake outlives the views");
         }
@@ -23,19 +22,11 @@ impl MaterializedViews {
 
     pub(super) async fn store_own_floods(&self) -> Infallible {
         let (mut follower, mut epoch) = (self.own_floods.follow_floods(), Epoch::default());
-        let mut first_epoch = None;
         loop {
             epoch = follower.wait_for_epoch(epoch).await;
-            // A restart loses the flood window, and an exporter may report a long flow only once in it.
-            let consortium = self.gateway.get_consortium();
-            let configuration = consortium.get_configuration(epoch);
-            let window_count = u64::from(configuration.detection.flood_window_seconds)
-                / configuration.timing.epoch_seconds;
-            let elapsed_count = epoch.0.abs_diff(first_epoch.get_or_insert(epoch).0);
-            let is_complete = elapsed_count >= window_count + END_EPOCH_COUNT;
             // An earlier event would hide that the disk is an old one.
             self.events.wait_until_current().await;
-            let update = self.own_floods.take_update(epoch, is_complete);
+            let update = self.own_floods.take_update(epoch);
             let (store, gateway) = (self.store.clone(), self.gateway.clone());
             let record = move || store.record_own_floods(&update, gateway.get_time());
             let last_id = self.retry_storage_job("store the member's floods", record).await;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use sodalis_detect::{Evidence, FloodTotals, FloodedDestination};
 use sodalis_history::{OwnFlood, OwnFloodUpdate};
 use sodalis_protocol::Epoch;
-use sodalis_protocol::config::Timing;
+use sodalis_protocol::config::{Configuration, Timing};
 use sodalis_protocol::ledger::{EpochResult, Status};
 use sodalis_sketch::{Activity, FlagSet, Vector};
 use tokio::sync::watch;
@@ -25,7 +25,7 @@ use crate::clock::convert_to_timestamp;
 use crate::metrics::add_metric;
 
 /// A flood ends once the detector has not listed it for this many epochs.
-pub const END_EPOCH_COUNT: u64 = 2;
+const END_EPOCH_COUNT: u64 = 2;
 /// A result that is at most this many epochs older than a flood can show that it is shared.
 const MAX_RESULT_AGE_EPOCH_COUNT: u64 = 3;
 /// How long an announcement waits for the result of its epoch, which says whether a flood is shared.
@@ -63,6 +63,11 @@ struct FloodTable {
     ended: VecDeque<OwnFlood>,
     /// The epoch that the detector closed last.
     closed_epoch: Epoch,
+    /// The epoch that this process closed first.
+    first_closed_epoch: Option<Epoch>,
+    /// Whether a flood that `ongoing` lacks has ended. A restart loses the flood window, and an exporter
+    /// may report a long flow only once in it.
+    is_complete: bool,
     /// The newest epoch with a result of any status.
     final_epoch: Epoch,
     /// The newest published epoch, and the vectors that several members had in it.
@@ -80,8 +85,17 @@ struct OngoingFlood {
 pub(super) struct FloodFollower(watch::Receiver<FloodTable>);
 
 impl FloodTable {
-    fn add_evidence(&mut self, epoch: Epoch, evidence: &Evidence, timing: Timing) {
+    fn add_evidence(
+        &mut self,
+        epoch: Epoch,
+        evidence: &Evidence,
+        timing: Timing,
+        window_seconds: u32,
+    ) {
         self.closed_epoch = epoch;
+        let elapsed_count = epoch.0.abs_diff(self.first_closed_epoch.get_or_insert(epoch).0);
+        self.is_complete =
+            elapsed_count >= u64::from(window_seconds) / timing.epoch_seconds + END_EPOCH_COUNT;
         if !evidence.flooded_destinations.is_empty() {
             self.totals = evidence.flood_totals;
         }
@@ -178,14 +192,22 @@ impl OwnFloods {
         self.table.borrow().summarize_floods()
     }
 
-    pub fn add_evidence(&self, epoch: Epoch, evidence: &Evidence, timing: Timing) {
-        self.update_table(|table| table.add_evidence(epoch, evidence, timing));
+    pub fn add_evidence(&self, epoch: Epoch, evidence: &Evidence, configuration: &Configuration) {
+        let (timing, window_seconds) =
+            (configuration.timing, configuration.detection.flood_window_seconds);
+        self.update_table(|table| table.add_evidence(epoch, evidence, timing, window_seconds));
+    }
+
+    /// Returns whether this process has run for long enough to know every flood.
+    pub fn is_complete(&self) -> bool {
+        self.table.borrow().is_complete
     }
 
     /// Returns the floods as of `epoch`, and forgets those that have ended.
-    pub fn take_update(&self, epoch: Epoch, is_complete: bool) -> OwnFloodUpdate {
-        let mut update = OwnFloodUpdate { epoch, is_complete, ..OwnFloodUpdate::default() };
+    pub fn take_update(&self, epoch: Epoch) -> OwnFloodUpdate {
+        let mut update = OwnFloodUpdate { epoch, ..OwnFloodUpdate::default() };
         self.table.send_if_modified(|table| {
+            update.is_complete = table.is_complete;
             update.ongoing = table.list_floods(epoch);
             update.ended = std::mem::take(&mut table.ended).into();
             false
@@ -251,7 +273,7 @@ mod tests {
             flood_totals: FloodTotals { packets_per_second: 3, bits_per_second: 3000 },
             ..Evidence::default()
         };
-        table.add_evidence(Epoch(epoch), &evidence, Timing::default());
+        table.add_evidence(Epoch(epoch), &evidence, Timing::default(), 60);
     }
 
     #[test]

@@ -110,7 +110,9 @@ impl UnstoredChanges {
 
 impl Tracker {
     pub fn has_changes(&self) -> bool {
-        self.progress != self.stored_progress || self.unstored.has_changed_entries
+        self.progress != self.stored_progress
+            || self.unstored.has_changed_entries
+            || self.unstored.has_changed_own_floods
     }
 
     pub fn mark_loss(&mut self, now: Timestamp) {

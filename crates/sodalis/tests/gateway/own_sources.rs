@@ -44,9 +44,9 @@ fn one_command_exports_10_000_hosts_in_each_format() {
     assert_eq!(
         [rows[0], rows[1], rows[10_000]],
         [
-            "prefix,first_seen,last_seen,epoch_count,min_members,min_packets,kinds,vectors,services",
-            "45.0.0.1/32,2027-01-15T08:00:00Z,2027-01-15T08:00:20Z,2,3,1000,scan,,telnet",
-            "45.0.199.50/32,2027-01-15T08:00:00Z,2027-01-15T08:00:10Z,1,3,1000,scan,,telnet",
+            "prefix,first_seen,last_seen,epoch_count,min_members,min_packets,kinds,vectors,services,last_active_after",
+            "45.0.0.1/32,2027-01-15T08:00:00Z,2027-01-15T08:00:20Z,2,3,1000,scan,,telnet,2027-01-15T07:57:30Z",
+            "45.0.199.50/32,2027-01-15T08:00:00Z,2027-01-15T08:00:10Z,1,3,1000,scan,,telnet,2027-01-15T07:57:20Z",
         ]
     );
     assert_eq!(rows.len(), 10_001);
@@ -65,7 +65,7 @@ fn one_command_exports_10_000_hosts_in_each_format() {
         ("source_identifier", json!("45.0.0.1")),
         ("timestamp", json!("2027-01-15T08:00:20Z")),
         ("threat_type", json!("port_scan")),
-        ("tags", json!(["kind:scan", "service:telnet"])),
+        ("tags", json!(["kind:scan", "prefix-service:telnet"])),
         ("reporter", contact),
     ] {
         assert_eq!(reports[0][name], expected, "{name}");
@@ -101,4 +101,34 @@ fn export_selects_by_time_and_evidence_and_has_no_address_of_a_neighbor() {
     for query in ["format=pdf", "since=yesterday", "format=xarf&contact=nobody", "sinse=1h"] {
         assert_eq!(gateway.fetch_response(&format!("/v1/own-sources?{query}")).0, 400, "{query}");
     }
+}
+
+/// Members hold a flood vote for 6 epochs, so traffic in 2 epochs gives 7 releases.
+#[test]
+fn report_states_when_the_host_was_active_and_not_when_its_vote_expired() {
+    let gateway = TestGateway::start_gateway("");
+    let publish_flooder =
+        || gateway.publish_sources(vec![create_flooder("45.0.9.9", &[Vector::Syn])]);
+    let mut timestamps = Vec::new();
+    for _ in 0..7 {
+        wait_for_history(&gateway, publish_flooder());
+        timestamps.push(gateway.fetch_json("/v1/own-sources?format=xarf")["timestamp"].take());
+    }
+    assert_eq!(timestamps[..6], ["2027-01-15T08:00:10Z"; 6]);
+    assert_eq!(timestamps[6], "2027-01-15T08:00:20Z");
+    let row = &gateway.fetch_json("/v1/own-sources")["sources"][0];
+    let period = [&row["last_active_after"], &row["last_seen"]];
+    assert_eq!(period, ["2027-01-15T07:57:20Z", "2027-01-15T08:01:10Z"]);
+}
+
+#[test]
+fn report_attributes_the_services_and_levels_to_the_prefix_and_not_to_the_host() {
+    let gateway = TestGateway::start_gateway("");
+    let source = Source { min_members: 5, ..create_scanner("45.1.0.7") };
+    wait_for_history(&gateway, gateway.publish_sources(vec![source]));
+    let report = gateway.fetch_json("/v1/own-sources?format=xarf");
+    let description = report["description"].as_str().unwrap();
+    let (host_text, prefix_text) = description.split_once("Its /24").unwrap_or((description, ""));
+    assert!(host_text.starts_with("At least 3 ") && !host_text.contains("telnet"), "{description}");
+    assert_contains(prefix_text, "at least 5 networks for: telnet scan");
 }

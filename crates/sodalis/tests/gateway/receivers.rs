@@ -10,7 +10,7 @@ use sodalis_sketch::{Findings, Vector};
 use tempfile::TempDir;
 
 use crate::events::{fetch_events, wait_for_events};
-use crate::own_floods::{create_shared_flood, run_until_flooded};
+use crate::own_floods::{create_shared_flood, run_until_flooded, wait_for_flood_events};
 use crate::requirements::find_program;
 use crate::support::*;
 
@@ -103,6 +103,28 @@ fn alertmanager_pages_once_for_an_own_flood_and_never_for_that_of_others() {
     run_until_flooded(&gateway, 0, None);
     let states = pager.wait_for_bodies(2).into_iter().map(|page| page["status"].clone());
     assert_eq!(Vec::from_iter(states), ["firing", "resolved"]);
+}
+
+#[test]
+fn alert_of_a_flood_that_ends_across_a_restart_is_resolved() {
+    let Some(_) = find_program("prometheus-alertmanager") else { return };
+    let (directory, pager) = (TempDir::new().unwrap(), RecordingServer::start_server());
+    let (_alertmanager, url) = start_alertmanager(&directory, &pager);
+    let settings = format!("[[webhooks]]\nformat = 'alertmanager'\nurl = '{url}'");
+    let gateway = TestGateway::start_gateway(&settings);
+    run_until_flooded(&gateway, 1, None);
+    pager.wait_for_bodies(1);
+    wait_for_flood_events(&gateway, 1);
+
+    let gateway = gateway.restart_gateway(&settings);
+    wait_until("the flood has ended", || {
+        gateway.run_epoch(&[], None);
+        wait_for_flood_events(&gateway, 1).get(1).map(drop)
+    });
+    pager.wait_for_bodies(2);
+    run_until_flooded(&gateway, 1, None);
+    let states = pager.wait_for_bodies(3).into_iter().map(|page| page["status"].clone());
+    assert_eq!(Vec::from_iter(states), ["firing", "resolved", "firing"]);
 }
 
 #[test]

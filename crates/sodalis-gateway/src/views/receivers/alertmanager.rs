@@ -46,9 +46,18 @@ impl Alertmanager {
         let (mut follower, mut epoch) = (context.own_floods.follow_floods(), Epoch::default());
         // The alerts that Alertmanager may consider firing.
         let mut posted = Vec::new();
+        // An earlier process, or this one before a reload, may have left any alert firing.
+        let mut inherited =
+            Vec::from_iter(self.list_kinds().map(|it| it.create_alert(context, json!({}))));
         loop {
+            if context.own_floods.is_complete() {
+                posted.append(&mut inherited);
+            }
             let firing = self.list_alerts(context);
-            posted.retain(|old: &Value| firing.iter().all(|new| new["labels"] != old["labels"]));
+            let is_not_firing =
+                |old: &Value| firing.iter().all(|new| new["labels"] != old["labels"]);
+            posted.retain(is_not_firing);
+            inherited.retain(is_not_firing);
             // Alertmanager compares this time with its wall clock. A firing alert needs none.
             let end_time = json!(convert_to_timestamp(context.gateway.host.get_unix_millis()));
             for resolved in posted.iter_mut().filter(|alert| alert.get("endsAt").is_none()) {
@@ -71,31 +80,51 @@ impl Alertmanager {
         }
     }
 
-    fn list_alerts(&self, context: &ReceiverContext) -> Vec<Value> {
-        let (floods, host_count) =
-            (context.own_floods.summarize_floods(), context.own_sources.count_recent());
-        let create_alert = |name: &str, severity: &str, annotations: Value| {
-            let member = &context.gateway.member;
-            json!({
-                "labels": { "alertname": name, "severity": severity, "member": member },
-                "annotations": annotations,
-            })
-        };
-        let mut alerts = Vec::new();
-        if self.types.iter().any(|&it| it != EventType::OwnSourceListed) {
-            let annotations = describe_floods(&floods);
-            alerts
-                .extend(annotations.map(|it| create_alert("SodalisMemberFlooded", "critical", it)));
-        }
-        if host_count > 0 && self.types.contains(&EventType::OwnSourceListed) {
-            let summary = format!(
-                "Other members report {host_count} of this member's addresses; run sodalis own-sources"
-            );
-            let annotations = json!({ "summary": summary });
-            alerts.push(create_alert("SodalisOwnPrefixListed", "warning", annotations));
-        }
-        alerts
+    fn list_kinds(&self) -> impl Iterator<Item = AlertKind> {
+        let has_floods = self.types.iter().any(|&it| it != EventType::OwnSourceListed);
+        let has_hosts = self.types.contains(&EventType::OwnSourceListed);
+        has_floods
+            .then_some(AlertKind::MemberFlooded)
+            .into_iter()
+            .chain(has_hosts.then_some(AlertKind::OwnPrefixListed))
     }
+
+    fn list_alerts(&self, context: &ReceiverContext) -> Vec<Value> {
+        let create_alert = |kind: AlertKind| {
+            let annotations = match kind {
+                AlertKind::MemberFlooded => describe_floods(&context.own_floods.summarize_floods()),
+                AlertKind::OwnPrefixListed => describe_hosts(context.own_sources.count_recent()),
+            };
+            Some(kind.create_alert(context, annotations?))
+        };
+        self.list_kinds().filter_map(create_alert).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum AlertKind {
+    MemberFlooded,
+    OwnPrefixListed,
+}
+
+impl AlertKind {
+    fn create_alert(self, context: &ReceiverContext, annotations: Value) -> Value {
+        let (name, severity) = match self {
+            Self::MemberFlooded => ("SodalisMemberFlooded", "critical"),
+            Self::OwnPrefixListed => ("SodalisOwnPrefixListed", "warning"),
+        };
+        json!({
+            "labels": { "alertname": name, "severity": severity, "member": context.gateway.member },
+            "annotations": annotations,
+        })
+    }
+}
+
+fn describe_hosts(host_count: usize) -> Option<Value> {
+    let summary = format!(
+        "Other members report {host_count} of this member's addresses; run sodalis own-sources"
+    );
+    (host_count > 0).then(|| json!({ "summary": summary }))
 }
 
 /// Returns the annotations. The rates are totals, and the other fields describe the heaviest flood.
