@@ -20,7 +20,9 @@ use sodalis_sketch::Layout;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::observations::{DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, VoterClocks};
+use crate::observations::{
+    DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, RetiringOperators, VoterClocks,
+};
 use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
 use crate::waiting::receive_value;
@@ -39,6 +41,7 @@ pub struct NodeContext {
     pub ticks: TickClock,
     pub probes: Probes,
     pub liveness: Liveness,
+    pub retiring_operators: RetiringOperators,
     pub voter_clocks: VoterClocks,
     pub time: Mutex<TimeEstimator>,
     pub speed: OwnSpeed,

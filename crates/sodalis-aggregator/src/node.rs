@@ -12,7 +12,7 @@ use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::liveness::LivenessView;
-use sodalis_protocol::{Keyring, Party};
+use sodalis_protocol::{Keyring, Party, TrustSet};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -89,6 +89,7 @@ impl Node {
             ledger: ledger.clone(),
             liveness,
             probes: Default::default(),
+            retiring_operators: Default::default(),
             voter_clocks: Default::default(),
             speed: Default::default(),
             disk_probe: Default::default(),
@@ -126,6 +127,11 @@ impl Node {
     /// Returns whether this node runs `session_id`, and has loaded the shares of its manifest.
     pub fn has_inputs(&self, session_id: SessionId) -> bool {
         self.evaluation.has_inputs(session_id)
+    }
+
+    /// Returns the operators that the node's transport must trust beyond the end of their tenure.
+    pub fn watch_retiring_trust(&self) -> watch::Receiver<TrustSet> {
+        self.context.retiring_operators.trust.subscribe()
     }
 
     pub fn is_leader(&self) -> bool {

@@ -175,6 +175,8 @@ pub const IDLE_CLOCK_POLL_INTERVAL: Duration = from_millis(5_000);
 /// How often a leader sends its report to the other groups' voters between epochs. Around a close, it
 /// uses `PROBE_INTERVAL`. A voter that has not answered for `PROBE_TIMEOUT` counts as down.
 pub const IDLE_REPORT_INTERVAL: Duration = from_millis(1_000);
+/// A longer gap between a group's reports is an outage, which does not count towards the seal deadline.
+pub const CONTACT_TIMEOUT: Duration = IDLE_REPORT_INTERVAL.saturating_add(PROBE_TIMEOUT);
 /// A group's report counts for this long, which spans the replacement of its leader.
 pub const REPORT_LIFETIME: Duration = from_millis(3_000);
 assert_increasing!(

@@ -33,3 +33,4 @@ pub use sodalis_base::groups::{GroupId, GroupSet, MAX_GROUP_COUNT, PerGroup, Tri
 use sodalis_base::ids;
 pub use sodalis_base::rpc;
 pub use sodalis_base::time::LedgerTime;
+pub use sodalis_base::trust::TrustSet;

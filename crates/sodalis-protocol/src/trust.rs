@@ -31,11 +31,35 @@ impl Consortium {
         })
     }
 
-    /// Returns whether the operator that `group` has in `configuration` is replaced and no longer needed.
+    /// Returns the groups whose operator in `next_epoch` is replaced or removed by a recorded version that
+    /// starts within the window. A ledger that ends there may need that operator, whatever the time.
+    pub fn list_retiring_groups(&self, next_epoch: Epoch) -> GroupSet {
+        let is_retiring = |group: &GroupId| {
+            let mut pending = (self.list_versions_from(next_epoch).skip(1))
+                .filter(|it| it.first_epoch <= self.get_window_end(next_epoch));
+            pending.any(|it| it.replaced_group == Some(*group) || !it.get_groups().contains(group))
+                && self.list_later_handovers(*group, next_epoch).next().is_none()
+        };
+        self.get_configuration(next_epoch).get_groups().into_iter().filter(is_retiring).collect()
+    }
+
+    /// Returns the authorities and networks that `groups` have in `epoch`.
+    pub fn get_group_trust_set(&self, groups: GroupSet, epoch: Epoch) -> TrustSet {
+        let mut trusted = TrustSet::default();
+        for id in groups {
+            let group = &self.get_configuration(epoch).groups[id];
+            trusted.networks.insert(id, group.networks.to_vec());
+            let authorities = group.authorities.iter().map(|pem| (Party::Group(id), pem.clone()));
+            trusted.authorities.extend(authorities);
+        }
+        trusted
+    }
+
+    /// Returns whether the operator that `group` has in `configuration` is replaced and gets no more uploads.
     ///
-    /// Among four groups, the others can finish its last epoch, so it is revoked before the first upload to
-    /// its successor. Among three, it has `GRACE_MILLIS`.
-    fn is_operator_revoked(
+    /// Among four groups, it is revoked before the first upload to its successor. Among three, it has
+    /// `GRACE_MILLIS`. Nodes also trust it while it is [retiring](Self::list_retiring_groups).
+    pub(crate) fn is_operator_revoked(
         &self,
         group: GroupId,
         configuration: &Configuration,

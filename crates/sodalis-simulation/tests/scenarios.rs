@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, GroupSet, Party};
 use sodalis_simulation::Scenario;
 use sodalis_simulation::cluster::configuration_change::create_changed_consortium;
 use sodalis_simulation::cluster::targets::{Condition, MeasurementPlan};
-use sodalis_simulation::cluster::{Cluster, ClusterShape, LayoutSize};
+use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, run_simulation};
 
@@ -204,12 +205,23 @@ fn abstentions_are_not_retried_behind_the_backlog_of_an_outage() {
 #[test]
 #[should_panic(expected = "of frames in period 4")]
 fn collector_that_is_isolated_across_a_close_stays_within_the_traffic_bound() {
-    assert_eq!(Scenario::GatewayFaults.run_seed(9_004_777).violations, [""; 0]);
+    let report = run_simulation(0, async |world| {
+        let options = ClusterOptions { has_collectors: true, ..ClusterOptions::default() };
+        let cluster = Cluster::start_with_capacity(&world, ClusterShape::SMALLEST, options);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 2).await;
+        let isolate_collector = async |(collector, start_millis): (_, i64)| {
+            cluster.sleep_until_offset(start_millis).await;
+            Fault::Isolation.inject_into(collector, Duration::from_millis(270)).await;
+        };
+        let starts_millis = [-260, -220, -180, -150, -120];
+        join_all(cluster.collectors.iter().zip(starts_millis).map(isolate_collector)).await;
+        cluster.wait_for_result(cluster.get_current_epoch()).await;
+        cluster.check_traffic(4.0, 4.0);
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
 
-/// An open defect. A gateway makes 402% of the calls of a healthy epoch.
 #[test]
-#[should_panic(expected = "calls in period 1")]
 fn gateway_of_four_groups_with_overlapping_faults_stays_within_the_traffic_bound() {
     let reports = Scenario::Chaos.run_seeds(9_000_848..9_000_849, GroupSet::FOUR);
     assert_eq!(reports[0].violations, [""; 0]);

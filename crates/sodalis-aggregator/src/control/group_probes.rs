@@ -30,9 +30,13 @@ pub async fn receive_report(
     if report.delays.len() > MAX_DELAY_COUNT {
         return Err(CallError::Invalid(format!("a report has over {MAX_DELAY_COUNT} delays")));
     }
-    context.liveness.add_report(sender, report);
-    context.get_current_state()?;
-    context.check_freshness()
+    context.liveness.add_report(sender, report, context.compute_load_allowance());
+    // A successor may answer at the addresses of a lost operator before its own first epoch.
+    if context.get_current_state()?.get_head().next_epoch < context.get_tenure().end_epoch {
+        context.check_tenure()?;
+    }
+    context.check_freshness()?;
+    context.check_readiness().map_err(CallError::from_unavailability)
 }
 
 /// Keeps `group` in `suspected_groups` while most of its voters do not answer.

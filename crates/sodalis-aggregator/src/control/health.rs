@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_net::CallError;
-use sodalis_protocol::GroupId;
 use sodalis_protocol::config::ClockKind;
-use sodalis_protocol::epoch::Resource;
+use sodalis_protocol::epoch::{GroupState, Resource};
 use sodalis_protocol::quorum::Quorums;
+use sodalis_protocol::{Epoch, GroupId};
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
@@ -67,6 +67,26 @@ impl NodeContext {
             )));
         }
         let next_epoch = state.get_head().next_epoch;
+        self.check_recovery_state(&state)?;
+        if state.get_fence().covers(next_epoch) {
+            return Err(CallError::Unavailable(format!(
+                "the group has restarted, and is fenced for epoch {next_epoch}{}",
+                self.describe_missing_groups()
+            )));
+        }
+        let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
+        let mut unknown_groups = self.list_other_groups().into_iter().filter(is_unknown);
+        let groups = self.list_groups();
+        let spare_count = groups.len() - Quorums::new(groups).certificate;
+        match unknown_groups.nth(spare_count) {
+            Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),
+            None => self.check_ledger_time(self.ledger.get_head().next_epoch, group_millis),
+        }
+    }
+
+    /// Fails if the group is suspended, or leaves the next outcome to the others because its log is new.
+    pub(super) fn check_recovery_state(&self, state: &GroupState) -> Result<(), CallError> {
+        let next_epoch = state.get_head().next_epoch;
         if state.is_suspended() {
             return Err(CallError::Unavailable(format!(
                 "`sodalis recovery` has suspended the group, which waits for a checkpoint from epoch {next_epoch} on"
@@ -80,26 +100,17 @@ impl NodeContext {
                 self.describe_missing_groups()
             )));
         }
-        if state.get_fence().covers(next_epoch) {
-            return Err(CallError::Unavailable(format!(
-                "the group has restarted, and is fenced for epoch {next_epoch}{}",
-                self.describe_missing_groups()
-            )));
-        }
-        let is_unknown = |group: &GroupId| state.get_roster(*group).list_live_nodes().count() == 0;
-        let mut unknown_groups = self.list_other_groups().into_iter().filter(is_unknown);
-        let groups = self.list_groups();
-        let spare_count = groups.len() - Quorums::new(groups).certificate;
-        match unknown_groups.nth(spare_count) {
-            Some(group) => Err(CallError::Unavailable(format!("no contact with group {group}"))),
-            None => self.check_ledger_time(group_millis),
-        }
+        Ok(())
     }
 
-    /// Fails if the ledger has an epoch that has not closed, or has stopped at one that is overdue.
-    /// A ledger that is catching up passes.
-    fn check_ledger_time(&self, group_millis: u64) -> Result<(), CallError> {
-        let (consortium, epoch) = (self.get_consortium(), self.ledger.get_head().next_epoch);
+    /// Fails if a ledger that continues at `epoch` has an epoch that has not closed, or has stopped at one
+    /// that is overdue. A ledger that is catching up passes.
+    pub(super) fn check_ledger_time(
+        &self,
+        epoch: Epoch,
+        group_millis: u64,
+    ) -> Result<(), CallError> {
+        let consortium = self.get_consortium();
         let timing = consortium.get_configuration(epoch).timing;
         // 30 s by default, the time that P8 allows.
         let limit_millis = timing.vote_deadline_ms / 2 * 3;

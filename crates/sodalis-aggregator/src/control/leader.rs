@@ -128,6 +128,7 @@ async fn propose_records(
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
             silent_groups,
+            contact_durations: context.liveness.list_contact_durations(),
             tenure: context.get_tenure(),
             min_outcome_epoch: refill.get_min_outcome_epoch(context),
         };

@@ -17,6 +17,7 @@ mod proposals;
 mod readiness;
 mod recovery;
 mod restart;
+mod retirement;
 mod speed;
 mod speed_rounds;
 mod statements;
@@ -74,6 +75,7 @@ pub fn start_control_plane(
     tasks.spawn(context.disk_probe.clone().retry_failed_writes(context.host.clone()));
     tasks.spawn(health::log_failed_epochs(context.clone()));
     tasks.spawn(health::record_ledger_progress(context.clone()));
+    tasks.spawn(retirement::follow_retiring_operators(context.clone()));
     tasks.spawn(probes::probe_nodes(context.clone()));
     tasks.spawn(clock_polls::poll_group_times(context.clone()));
     tasks.spawn(liveness::maintain_view(context.clone()));

@@ -25,6 +25,8 @@ pub enum ReadinessError {
         "epoch {0} was evaluated under another configuration version than this node has for it"
     )]
     DifferentVersion(Epoch),
+    #[error("a majority of the voters does not answer")]
+    Unconnected,
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error("this node's clock differs from its group's by {0} s")]
@@ -37,6 +39,10 @@ impl NodeContext {
     /// Only meaningful once the replica has caught up.
     pub fn check_readiness(&self) -> Result<(), ReadinessError> {
         self.disk_probe.check_disk(self.replica.find_write_duration())?;
+        // A node that only answers calls cannot copy a shard to its standby.
+        if self.probes.is_majority_down(&self.replica.get_status()) {
+            return Err(ReadinessError::Unconnected);
+        }
         self.client.check_expiry()?;
         self.check_past_versions()?;
         let consortium = self.get_consortium();

@@ -81,9 +81,16 @@ async fn begin_recovery(context: Arc<NodeContext>) -> Result<Epoch, CallError> {
     let (next_epoch, unix_millis) = (state.get_head().next_epoch, context.get_group_millis()?);
     let last_status =
         state.get_final_epochs().values().last().map(|it| it.entry.outcome.get_status());
-    if context.check_health().is_ok() && last_status != Some(Status::Failed) {
+    // Only the group and the ledger count. This node may be unhealthy, or lag behind them.
+    context.check_freshness()?;
+    let ledger_epoch = next_epoch.max(context.ledger.get_head().next_epoch);
+    if context.check_recovery_state(&state).is_ok()
+        && context.ledger.get_contradiction().is_none()
+        && context.check_ledger_time(ledger_epoch, unix_millis).is_ok()
+        && last_status != Some(Status::Failed)
+    {
         return Err(CallError::from_invalid_request(
-            "the group is healthy and its last epoch has a result, so there is nothing to recover yet; \
+            "the group is intact and its last epoch has a result, so there is nothing to recover yet; \
              repeat this command if `sodalis status` fails",
         ));
     }

@@ -31,7 +31,8 @@ pub struct DiskProbe {
 }
 
 impl DiskProbe {
-    /// Writes and syncs one byte. A write that has started ends even if the caller is cancelled.
+    /// Writes and syncs one byte in a new file, because a full disk still has the block of an old one.
+    /// A write that has started ends even if the caller is cancelled.
     pub async fn write_probe(&self, host: &Arc<dyn Host>) {
         let guard = self.write_lock.clone().lock_owned().await;
         *self.start_time.lock() = Some(Instant::now());
@@ -39,7 +40,8 @@ impl DiskProbe {
         let write = host.run_blocking(move || {
             let _guard = guard;
             let written = (disk.write_file(DISK_PROBE_PATH, &[&[0]]))
-                .and_then(|()| disk.sync_path(DISK_PROBE_PATH));
+                .and_then(|()| disk.sync_path(DISK_PROBE_PATH))
+                .and_then(|()| disk.remove_file(DISK_PROBE_PATH));
             probe.error.send_replace(written.err().map(|error| error.to_string()));
             *probe.start_time.lock() = None;
         });

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_net::timeouts::REPORT_LIFETIME;
+use sodalis_net::timeouts::{CONTACT_TIMEOUT, REPORT_LIFETIME};
+use sodalis_protocol::epoch::{ContactDuration, ContactDurations};
 use sodalis_protocol::liveness::{
     GroupReport, GroupReports, LivenessView, MAX_DELAY_COUNT, find_second_highest,
 };
@@ -22,16 +23,27 @@ pub struct Liveness {
     pub delays: watch::Sender<BTreeSet<Epoch>>,
     /// Of the last probe that each other group has answered. Only a leader sends probes.
     round_trip_times: Mutex<BTreeMap<GroupId, Duration>>,
+    contacts: Mutex<BTreeMap<GroupId, Contact>>,
+}
+
+/// The reports of another group since their last gap.
+struct Contact {
+    start_time: Instant,
+    /// Of the first report after this group's last suspicion of the sender.
+    working_start_time: Option<Instant>,
+    /// When the next report is overdue.
+    expiry_time: Instant,
 }
 
 impl Liveness {
     pub fn new(groups: GroupSet) -> Self {
-        let (reports, delays, round_trip_times) = Default::default();
+        let (reports, delays, round_trip_times, contacts) = Default::default();
         Self {
             view: watch::Sender::new(Arc::new(LivenessView::new(groups))),
             reports,
             delays,
             round_trip_times,
+            contacts,
         }
     }
 
@@ -44,6 +56,9 @@ impl Liveness {
     }
 
     pub fn set_view(&self, view: Arc<LivenessView>) {
+        for group in view.own_report.suspected_groups {
+            self.contacts.lock().entry(group).and_modify(|it| it.working_start_time = None);
+        }
         self.view.send_if_modified(|known| std::mem::replace(known, view) != *known);
     }
 
@@ -64,7 +79,35 @@ impl Liveness {
         find_second_highest(self.round_trip_times.lock().values().copied()).unwrap_or_default()
     }
 
-    pub fn add_report(&self, group: GroupId, report: GroupReport) {
+    /// A stall of this node interrupts every contact too.
+    pub fn list_contact_durations(&self) -> ContactDurations {
+        let contacts = self.contacts.lock();
+        let get_millis = |time: Instant| time.elapsed().as_millis() as u64;
+        ContactDurations::from_fn(GroupSet::FOUR, |group| {
+            let contact = contacts.get(&group).filter(|it| Instant::now() < it.expiry_time);
+            contact.map_or_else(ContactDuration::default, |contact| ContactDuration {
+                reporting_millis: get_millis(contact.start_time),
+                working_millis: contact.working_start_time.map_or(0, get_millis),
+            })
+        })
+    }
+
+    fn extend_contact(&self, group: GroupId, timeout: Duration) {
+        let is_suspected = self.get_view().own_report.suspected_groups.contains(&group);
+        let (mut contacts, now) = (self.contacts.lock(), Instant::now());
+        let known = contacts.get(&group).filter(|contact| now < contact.expiry_time);
+        let contact = Contact {
+            start_time: known.map_or(now, |contact| contact.start_time),
+            working_start_time: (!is_suspected)
+                .then(|| known.and_then(|contact| contact.working_start_time).unwrap_or(now)),
+            expiry_time: now + timeout,
+        };
+        contacts.insert(group, contact);
+    }
+
+    /// The next report of `group` is overdue after `CONTACT_TIMEOUT` and `load_allowance`.
+    pub fn add_report(&self, group: GroupId, report: GroupReport, load_allowance: Duration) {
+        self.extend_contact(group, CONTACT_TIMEOUT + load_allowance);
         self.reports.send_if_modified(|reports| {
             let previous = reports.insert(group, (report.clone(), Instant::now()));
             previous

@@ -5,6 +5,7 @@ mod disk_probe;
 mod liveness;
 mod probes;
 mod progress;
+mod retirement;
 mod speed;
 mod voter_clocks;
 
@@ -12,5 +13,6 @@ pub use disk_probe::{DiskError, DiskProbe};
 pub use liveness::Liveness;
 pub use probes::{NodeCondition, Probes};
 pub use progress::EvaluationProgress;
+pub use retirement::RetiringOperators;
 pub use speed::OwnSpeed;
 pub use voter_clocks::VoterClocks;

@@ -71,7 +71,9 @@ impl ShareStore {
         let components = match caller.party {
             // The transport names the group but not its operator, and only one may get the components.
             Party::Group(group)
-                if group != self.context.group && consortium.has_two_operators(group, epoch) =>
+                if group != self.context.group
+                    && (consortium.has_two_operators(group, epoch)
+                        || self.context.retiring_operators.may_be_connected(group)) =>
             {
                 return Err(CallError::Unauthorized(format!(
                     "group {group} is changing its operator"

@@ -12,6 +12,7 @@ use sodalis_base::time::LedgerTime;
 use sodalis_base::{GroupId, GroupSet, Party};
 use tokio::time::Instant;
 
+use super::baseline::Baseline;
 use super::bounds::{ClockBounds, ClockSample, LocalTime};
 use super::reading::{ClockAccuracy, ClockReading, MAX_WALL_ERROR_MILLIS};
 
@@ -60,6 +61,10 @@ pub struct TimeEstimator {
     /// Whether the estimate is the wall clock's time, and the bounds confirm it.
     is_wall_clock: bool,
     samples: BTreeMap<Party, ClockSample>,
+    /// The samples that no longer count. Each still narrows the next response of its source.
+    expired_samples: BTreeMap<Party, ClockSample>,
+    /// The estimate from before the steps that a running group has not followed.
+    baseline: Option<Baseline>,
     /// The groups whose last report agreed with their own confirmed estimate.
     confirmed_groups: GroupSet,
     /// Since when three groups have confirmed a step that the estimate has not followed.
@@ -85,6 +90,8 @@ impl TimeEstimator {
             phase: Phase::Unsynchronized,
             is_wall_clock: false,
             samples: BTreeMap::new(),
+            expired_samples: BTreeMap::new(),
+            baseline: None,
             confirmed_groups: GroupSet::default(),
             confirmation_time: None,
             last_step: None,
@@ -179,12 +186,13 @@ impl TimeEstimator {
 
     fn store_sample(&mut self, report: TimeReport, wall_millis: u64) {
         let TimeReport { source, millis_range, sent_at } = report;
-        let previous = self.samples.get(&source).copied();
+        let previous = self.samples.get(&source).copied().or(self.expired_samples.remove(&source));
         let sample = ClockSample::from_response(previous, millis_range, sent_at, wall_millis);
         self.samples.insert(source, sample);
         // The bounds of a fourth group that is down or removed would widen for ever.
         if self.samples.len() > CONFIRMING_GROUP_COUNT {
-            self.samples.extract_if(.., |_, sample| !is_recent(sample)).next();
+            let expired = self.samples.extract_if(.., |_, sample| !is_recent(sample)).next();
+            self.expired_samples.extend(expired);
         }
     }
 
@@ -244,6 +252,8 @@ impl TimeEstimator {
             let waited_millis =
                 ledger.next_close_millis.saturating_add(2 * self.get_uptime_millis());
             has_quorum || !is_refuted && (is_reached(previous_millis) || is_reached(waited_millis))
+        } else if self.exceeds_baseline(millis, ledger) && !has_quorum {
+            false
         } else if millis.abs_diff(previous_millis) <= MAX_CORRECTION_MILLIS {
             true
         } else if is_near(previous_millis) {
@@ -255,6 +265,24 @@ impl TimeEstimator {
                 || (is_forward && is_reached(ledger.next_close_millis))
                 || self.confirmation_time.is_some_and(|since| !needs_wait || has_waited(since))
         }
+    }
+
+    /// Updates the baseline, and returns whether the steps to `millis` add up to more than one step may have.
+    ///
+    /// The ledger follows the estimates, so it confirms such steps only if it is ahead of this one.
+    fn exceeds_baseline(&mut self, millis: u64, ledger: LedgerTime) -> bool {
+        let estimate_millis = self.get_unix_millis();
+        let has_witness = |baseline: &Baseline| {
+            let mut recent = self.samples.values().filter(|it| is_recent(it));
+            recent.any(|sample| baseline.agrees_with(sample.get_midpoint_millis()))
+        };
+        let baseline = (self.baseline)
+            .filter(|it| has_witness(it) && !it.has_drifted_to(estimate_millis))
+            .unwrap_or(Baseline::new(estimate_millis));
+        self.baseline = Some(baseline);
+        has_witness(&baseline)
+            && millis > baseline.get_max_millis().saturating_add(ledger.max_step_millis)
+            && ledger.final_millis <= estimate_millis
     }
 
     /// Returns whether a gateway's wall clock and a running group both agree with the estimate.

@@ -1,5 +1,6 @@
 //! Consortium time, which nodes, gateways and collectors estimate from the groups' reports.
 
+mod baseline;
 mod bounds;
 mod estimator;
 mod reading;

@@ -38,7 +38,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_base::Party;
-use sodalis_base::trust::TrustSource;
+use sodalis_base::trust::{TrustSet, TrustSource};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -166,6 +166,11 @@ impl TlsTransport {
         is_trusted: impl Fn(&Party, &str) -> bool + Send + Sync + 'static,
     ) {
         self.endpoint.trust.restrict_authorities(Box::new(is_trusted));
+    }
+
+    /// Also trusts the current authorities and networks of `source`. Call it at most once.
+    pub fn add_trust_source(&self, source: watch::Receiver<TrustSet>) {
+        self.endpoint.trust.add_source(source);
     }
 
     /// Returns this process as its peers see it.

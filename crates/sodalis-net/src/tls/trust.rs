@@ -45,6 +45,8 @@ pub struct TrustStore {
     authorities: watch::Sender<Authorities>,
     filter: Arc<OnceLock<AuthorityFilter>>,
     upload_bytes: Arc<AtomicUsize>,
+    /// Adds to the trust set of the consortium that the store follows.
+    additional: watch::Sender<TrustSet>,
     pub(super) clock: Arc<TrustClock>,
 }
 
@@ -82,6 +84,7 @@ impl TrustStore {
             authorities: watch::Sender::new(parsed),
             filter: Arc::default(),
             upload_bytes: Arc::default(),
+            additional: watch::Sender::default(),
             clock: Arc::default(),
         })
     }
@@ -98,15 +101,19 @@ impl TrustStore {
             authorities: sender.clone(),
             filter: Arc::default(),
             upload_bytes: upload_bytes.clone(),
+            additional: watch::Sender::default(),
             clock: clock.clone(),
         };
+        let mut additional = trust.additional.subscribe();
         tokio::spawn(async move {
             loop {
                 tokio::select! {
                     Ok(()) = consortium.changed() => {}
+                    Ok(()) = additional.changed() => {}
                     () = tokio::time::sleep(REFRESH_INTERVAL) => {}
                 }
-                let current = consortium.borrow().get_trust_set(clock.get_unix_millis());
+                let mut current = consortium.borrow().get_trust_set(clock.get_unix_millis());
+                merge_trust_set(&mut current, &additional.borrow());
                 if current != trusted {
                     sender.send_replace(Authorities::parse_set(&current));
                     upload_bytes.store(current.upload_bytes, Ordering::Relaxed);
@@ -115,6 +122,16 @@ impl TrustStore {
             }
         });
         trust
+    }
+
+    pub(super) fn add_source(&self, mut source: watch::Receiver<TrustSet>) {
+        let additional = self.additional.clone();
+        source.mark_changed();
+        tokio::spawn(async move {
+            while source.changed().await.is_ok() {
+                additional.send_replace(source.borrow_and_update().clone());
+            }
+        });
     }
 
     pub(super) fn restrict_authorities(&self, is_trusted: Box<AuthorityPredicate>) {
@@ -203,6 +220,17 @@ impl TrustStore {
             let validity = Duration::from_secs(expiry_seconds.abs_diff(now.as_secs() as i64) + 1);
             let _ = timeout(validity.min(MAX_VERIFICATION_INTERVAL), changes.changed()).await;
         }
+    }
+}
+
+/// Adds the authorities and networks of `additional` that `trusted` lacks.
+fn merge_trust_set(trusted: &mut TrustSet, additional: &TrustSet) {
+    fn add_missing<T: Clone + PartialEq>(known: &mut Vec<T>, items: &[T]) {
+        known.extend(Vec::from_iter(items.iter().filter(|it| !known.contains(it)).cloned()));
+    }
+    add_missing(&mut trusted.authorities, &additional.authorities);
+    for (&group, networks) in &additional.networks {
+        add_missing(trusted.networks.entry(group).or_default(), networks);
     }
 }
 
@@ -344,6 +372,24 @@ mod tests {
             identify_owner(&[own[0].clone(), foreign[1].clone()]),
             Err(TrustError::UnknownAuthority)
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn authority_of_an_added_source_is_trusted_until_it_leaves_that_source() {
+        let authority = create_authority().unwrap();
+        let issued = issue_certificate(&authority.key_pem, &"node".parse().unwrap()).unwrap();
+        let certificate =
+            CertificateDer::from_pem_slice(issued.certificate_pem.as_bytes()).unwrap();
+        let trust = TrustStore::follow_consortium(watch::channel(Arc::new(TrustSet::default())).1);
+        let source = watch::Sender::default();
+        trust.add_source(source.subscribe());
+        for authorities in [vec![(PARTY, authority.certificate_pem)], Vec::new()] {
+            let is_trusted = !authorities.is_empty();
+            source.send_replace(TrustSet { authorities, ..TrustSet::default() });
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let owner = trust.identify_certificate(from_ref(&certificate), UnixTime::now());
+            assert_eq!(owner.is_ok(), is_trusted);
+        }
     }
 
     #[test]

@@ -14,6 +14,7 @@
 
 mod admission;
 mod arrivals;
+mod contact;
 mod delays;
 mod instance;
 mod manifest_agreement;
@@ -39,6 +40,7 @@ mod version_recording;
 pub use crate::statement_error::StatementError;
 pub use admission::EvaluationQueue;
 pub use arrivals::{Arrivals, ArrivalsByEpoch};
+pub use contact::{ContactDuration, ContactDurations};
 pub use delays::{DelayCause, DelayDetector};
 pub use instance::ViewTimers;
 pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};

@@ -10,7 +10,10 @@ use crate::agreement::{
 };
 use crate::ledger::{AbortReason, Decision, Endorsement, Outcome, find_failure_endorsements};
 use crate::quorum::Quorums;
-use crate::{Digest, Epoch, GroupSet, Signed};
+use crate::{Digest, Epoch, GroupId, GroupSet, Signed};
+
+/// How long a group that returns from an outage has to fetch and store a result.
+const BODY_FETCH_TIMEOUT_MILLIS: u64 = 10_000;
 
 /// The result bodies, by epoch and hash, for which the leader must commit a [`Record::StoreBody`]. Each
 /// comes with the other groups that claim to have it.
@@ -53,6 +56,9 @@ impl Planner<'_> {
     ///
     /// It leaves an epoch from before its log to the other groups. Two of three cannot publish a result
     /// that both have endorsed, so it then helps with that result, but never with a failure.
+    ///
+    /// Until it has accepted a checkpoint, a suspended group helps two groups that are not suspended.
+    /// Otherwise one operator's `recovery begin` could stop a ledger that works.
     pub(super) fn may_sign_outcome(&self, epoch: Epoch) -> bool {
         let find_result = |group| {
             let input = self.store.get_statements(epoch, group).outcome.input.as_ref()?;
@@ -62,8 +68,17 @@ impl Planner<'_> {
             [first, second] => find_result(first).is_some_and(|it| Some(it) == find_result(second)),
             _ => false,
         };
+        let do_others_continue = || {
+            let has_signed = |group: &GroupId| {
+                let statements = &self.store.get_statements(epoch, *group).outcome;
+                statements.input.is_some() || statements.decision.is_some()
+            };
+            self.list_other_groups(epoch).into_iter().filter(has_signed).count()
+                >= self.consortium.get_configuration(epoch).get_quorums().one_honest
+        };
         epoch >= self.min_outcome_epoch
-            && !self.state.is_suspended()
+            && (!self.state.is_suspended()
+                || !self.state.awaits_accepted_checkpoint() && do_others_continue())
             && (self.state.get_recovery().is_logged(epoch) || is_awaited())
     }
 
@@ -132,8 +147,21 @@ impl<'a> OutcomeRules<'a> {
         // Under the old rules, another group may have approved the failure after a single abort.
         if open.is_legacy {
             rules.valid_values.reverse();
+        } else if rules.is_result_stalled() {
+            rules.valid_values.sort_by_key(|valid| valid.value.get_manifest_hash().is_some());
         }
         rules
+    }
+
+    /// Returns whether a leader prefers a valid failure, because a group that takes part in the view changes
+    /// may be unable to store the result. Each group has then had a view to propose the result, and a quorum
+    /// has had the time to fetch it.
+    fn is_result_stalled(&self) -> bool {
+        let Self { planner, epoch, open, .. } = *self;
+        let group_count = planner.consortium.get_configuration(epoch).get_groups().len();
+        planner.is_past_endorsement_deadline(epoch)
+            && open.outcome_agreement.view as usize > group_count
+            && planner.compute_agreement_millis(epoch) >= BODY_FETCH_TIMEOUT_MILLIS
     }
 
     fn get_quorums(&self) -> Quorums {

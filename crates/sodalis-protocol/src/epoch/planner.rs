@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{
-    ArrivalsByEpoch, EpochState, EvaluationQueue, GroupState, MissingBodies, Record,
-    StatementStore, ViewTimers,
+    ArrivalsByEpoch, ContactDurations, EpochState, EvaluationQueue, GroupState, MissingBodies,
+    Record, StatementStore, ViewTimers,
 };
 use crate::config::Tenure;
 use crate::ledger::{Entry, Outcome};
@@ -34,6 +34,8 @@ pub struct Planner<'a> {
     pub view_timers: &'a ViewTimers,
     /// The groups that two groups cannot reach.
     pub silent_groups: GroupSet,
+    /// Counts from before this node's leadership.
+    pub contact_durations: ContactDurations,
     /// The group signs nothing about the outcome of an earlier epoch, because that epoch may have an
     /// entry that the group has forgotten.
     pub min_outcome_epoch: Epoch,

@@ -2,13 +2,14 @@
 //!
 //! Every input is from the group's own log, so no other group can shorten the wait for a member.
 //! The exception is a member that two other groups have sealed, which this group's seal then lists too.
+//! An outage of two groups lengthens the wait, and the epoch fails if that passes its endorsement deadline.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::ArrivalCounts;
-use super::{Arrivals, ArrivalsByEpoch, EpochState, GroupState, Planner, Record};
+use super::{Arrivals, ArrivalsByEpoch, EpochState, GroupState, Participation, Planner, Record};
 use crate::config::ClockKind;
 use crate::ledger::Manifest;
 use crate::rpc::{Access, Rpc};
@@ -110,6 +111,16 @@ impl GroupState {
             || self.find_participation(epoch).is_some_and(|known| known.announced.contains(member))
     }
 
+    /// Returns the participation in the epochs from `epoch` back to the last one that had uploads and a
+    /// complete wait. The flag is `false` if the group retains no such epoch.
+    fn list_recent_participations(&self, epoch: Epoch) -> (Vec<&Participation>, bool) {
+        let open = self.get_open_epochs().range(..=epoch).map(|(_, it)| &it.participation);
+        let finals = self.get_final_epochs().range(..=epoch).map(|(_, it)| &it.participation);
+        let mut participations = Vec::from_iter(finals.chain(open));
+        let index = participations.iter().rposition(|it| it.is_complete && !it.uploaded.is_empty());
+        (participations.split_off(index.unwrap_or(0)), index.is_some())
+    }
+
     /// Returns whether the wait for members in `epoch` ended without `member`, which was expected.
     pub fn has_missed_seal(&self, epoch: Epoch, member: &Name) -> bool {
         !self.has_timely_upload(epoch, member)
@@ -158,6 +169,18 @@ impl Planner<'_> {
         self.is_seal_due(epoch, open, &vouched, arrivals).then_some(Record::Seal(vouched))
     }
 
+    /// Returns whether the members have had a quorum for less than `max_seal_deadline_ms`. After an outage,
+    /// their retries are seconds apart, so a pause in the arrivals does not end the wait.
+    ///
+    /// Among three groups, the manifest has both other seals, of which one has had its whole wait.
+    fn follows_outage(&self, epoch: Epoch) -> bool {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        let has_sealed = |group| self.find_seal(epoch, group).is_some();
+        self.compute_acceptance_millis(epoch) < timing.max_seal_deadline_ms
+            && !(self.needs_all_groups(epoch)
+                && self.list_other_groups(epoch).into_iter().all(has_sealed))
+    }
+
     fn is_seal_due(
         &self,
         epoch: Epoch,
@@ -172,10 +195,19 @@ impl Planner<'_> {
                 .chain(vouched.list_contributions())
                 .map(|(name, _, gap)| (name, gap)),
         );
+        let follows_outage = self.follows_outage(epoch);
+        // After an outage or an abort, absence from the previous epoch says nothing.
+        let (recent, has_complete_epoch) =
+            self.state.list_recent_participations(epoch.get_previous().unwrap_or_default());
+        let is_expected = |name: &Name| {
+            self.state.is_expected(epoch, name)
+                || recent.iter().any(|it| it.uploaded.contains(name) || it.abstained.contains(name))
+                || follows_outage && !has_complete_epoch
+        };
         let missing = configuration.members.keys().filter(|&name| {
             !certified.contains_key(name)
                 && !open.participation.abstained.contains(name)
-                && self.state.is_expected(epoch, name)
+                && is_expected(name)
         });
         let full_count = certified.values().filter(|&&gap| gap != Some(Gap::Epoch)).count();
         let has_enough_contributors = full_count >= configuration.min_contributors;
@@ -198,7 +230,7 @@ impl Planner<'_> {
             return epoch == Epoch(0);
         };
         if certified.len() == configuration.members.len()
-            || elapsed_ms >= timing.max_seal_deadline_ms
+            || elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage
         {
             return true;
         }
@@ -206,7 +238,9 @@ impl Planner<'_> {
             return false;
         }
         let mut awaited = missing.filter(|name| !self.state.is_straggler(epoch, name)).peekable();
-        // After a start, an outage or an abort, absence from the previous epoch says nothing.
+        if follows_outage && awaited.peek().is_some() {
+            return false;
+        }
         let is_expectation_reliable =
             self.state.find_participation(previous).is_some_and(|known| {
                 known.is_complete && known.uploaded.len() >= configuration.min_contributors

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::proof::{CertifiedOutcome, MerkleTree};
 use super::proof_fields::CheckpointProof;
-use crate::config::{Approvals, Proposal};
+use crate::config::{Approvals, Proposal, SignedConfiguration};
 use crate::epoch::GroupState;
 use crate::ledger::{ChainHead, Entry, Outcome, UnsignedEntry};
 use crate::restart::FENCE_MARGIN_MILLIS;
@@ -98,7 +98,7 @@ impl Checkpoint {
         let version_entry_count = u64::from(self.proposal.is_some());
         let (mut groups, mut ready_groups) = <(GroupSet, GroupSet)>::default();
         for (group, RecoveryReport { head, is_suspended, mut outcomes }) in reports {
-            if self.get_replaced_group() != Some(group) {
+            if self.find_lost_group(consortium) != Some(group) {
                 groups = groups.with(group);
             }
             if is_suspended && head == self.base {
@@ -188,6 +188,22 @@ impl Checkpoint {
         self.proposal.as_ref()?.configuration.replaced_group
     }
 
+    /// Returns the group whose operator need not sign: the one that this checkpoint replaces, or else one of
+    /// three that an earlier checkpoint has replaced, if its successor starts after `base`.
+    fn find_lost_group(&self, consortium: &Consortium) -> Option<GroupId> {
+        let base = consortium.get_configuration(self.base.next_epoch);
+        let find_pending = |version: &SignedConfiguration| {
+            let (entry, handover) = (version.find_entry()?, &version.configuration);
+            let is_pending =
+                (entry.epoch + 1..handover.first_epoch).contains(&self.base.next_epoch);
+            entry.checkpoint?.replaced_group.filter(|_| is_pending).and(handover.replaced_group)
+        };
+        self.get_replaced_group().or_else(|| {
+            let versions = consortium.get_versions().iter().skip(base.version as usize);
+            versions.filter(|_| base.groups.d.is_none()).find_map(find_pending)
+        })
+    }
+
     /// Returns the entries, whose hashes are those that the groups would have signed.
     pub fn list_unsigned_entries(&self) -> impl Iterator<Item = UnsignedEntry> {
         let epochs = (self.base.next_epoch.0..self.resume_epoch.0).map(Epoch);
@@ -225,6 +241,7 @@ impl Checkpoint {
         consortium: &Consortium,
     ) -> impl Iterator<Item = Entry> {
         let tree = MerkleTree::new(self.list_unsigned_entries().map(|it| it.hash).collect());
+        let replaced_group = self.find_lost_group(consortium);
         let operators = self.list_versions(consortium).into_iter();
         let operators =
             BTreeMap::from_iter(operators.map(|(epoch, it)| {
@@ -239,7 +256,7 @@ impl Checkpoint {
             let signatures = keys.filter_map(|(group, key)| Some((group, *signatures.get(key)?)));
             let result = self.outcomes.get(&entry.epoch).filter(|it| it.manifest.is_some());
             let proof = CheckpointProof {
-                replaced_group: self.get_replaced_group(),
+                replaced_group,
                 path: tree.get_path(index),
                 decision: result.map(|it| it.decision.clone()),
             };

@@ -14,7 +14,7 @@ use crate::restart::{Fence, FenceRecord};
 pub enum RecoveryRecord {
     /// The consortium is new, so the group has signed nothing that its log lacks.
     Found,
-    /// The group signs nothing about an outcome until its ledger has reached `end_epoch`.
+    /// Until its ledger has reached `end_epoch`, the group signs about an outcome only after two others.
     Suspend { end_epoch: Epoch },
     /// Suspends the group until the resume epoch, if [`GroupState::check_checkpoint`] succeeds.
     Accept(Arc<Checkpoint>),
@@ -67,6 +67,12 @@ impl GroupState {
 
     pub fn is_suspended(&self) -> bool {
         self.get_head().next_epoch < self.recovery.suspension_end_epoch
+    }
+
+    /// Returns whether the operator may have signed a checkpoint that the ledger has not passed.
+    pub(crate) fn awaits_accepted_checkpoint(&self) -> bool {
+        (self.recovery.accepted_checkpoint.as_ref())
+            .is_some_and(|accepted| self.get_head().next_epoch < accepted.resume_epoch)
     }
 
     /// Checks that `checkpoint` contradicts nothing that the group has decided or accepted.

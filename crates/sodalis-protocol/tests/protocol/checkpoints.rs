@@ -168,6 +168,21 @@ fn handover_keeps_the_result_that_the_lost_group_may_have_published() {
 }
 
 #[test]
+fn two_operators_sign_a_second_checkpoint_only_until_the_successor_starts() {
+    let mut history = Consortium::clone(&TestConsortium::new(5).consortium);
+    let proposal = Some(create_handover(&history));
+    let handover = Checkpoint { proposal, ..create_failures(&history, FIRST + 3) };
+    let keys = [A, B].map(get_operator_key);
+    let last = sign_entries(&handover, &keys, &history).unwrap().pop().unwrap();
+    history.apply_entry(&last).unwrap();
+    let first_epoch = history.get_latest().first_epoch;
+    let second = Checkpoint { resume_epoch: first_epoch, ..Checkpoint::new(last.get_head()) };
+    let last = sign_entries(&second, &keys, &history).unwrap().pop().unwrap();
+    let error = sign_entries(&Checkpoint::new(last.get_head()), &keys, &history).unwrap_err();
+    assert!(matches!(error, EntryError::SignatureCount { expected: 3, .. }), "{error}");
+}
+
+#[test]
 fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
     let mut groups = create_groups::<3>();
     let consortium = groups[0].consortium.clone();

@@ -4,13 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
-    ArrivalsByEpoch, EvaluationQueue, GroupState, Planner, Record, StatementError,
+    ArrivalsByEpoch, ContactDuration, EvaluationQueue, GroupState, Planner, Record, StatementError,
     StatementReceipt, StatementSet, StatementSigner, StatementStore, ViewTimers,
 };
 use sodalis_protocol::ledger::{Entry, Manifest};
 use sodalis_protocol::rpc::encode_value;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, Digest, Epoch, Gap, GroupId, GroupSet, Keyring, Party};
+use sodalis_protocol::{
+    Consortium, Digest, Epoch, Gap, GroupId, GroupSet, Keyring, Party, PerGroup,
+};
 
 pub const FIRST: Epoch = TestConsortium::FIRST_EPOCH;
 pub const SECOND: Epoch = Epoch(FIRST.0 + 1);
@@ -35,6 +37,10 @@ pub fn create_default_planner<'a>(
         queue: const { &EvaluationQueue::new() },
         view_timers: const { &ViewTimers::new() },
         silent_groups: GroupSet::default(),
+        contact_durations: PerGroup::from_fn(GroupSet::FOUR, |_| ContactDuration {
+            reporting_millis: u64::MAX,
+            working_millis: u64::MAX,
+        }),
         tenure: sodalis_protocol::config::Tenure::UNLIMITED,
         min_outcome_epoch: Epoch(0),
     }

@@ -79,6 +79,20 @@ fn replaced_operator_of_four_groups_is_revoked_before_the_first_upload_to_its_su
     }
 }
 
+#[test]
+fn replaced_operator_is_retiring_until_its_last_epoch_is_final() {
+    for groups in [GroupSet::THREE, GroupSet::FOUR] {
+        let (history, first_epoch) = record_handover(groups);
+        let list_authorities = |next_epoch| {
+            let groups = history.list_retiring_groups(next_epoch);
+            history.get_group_trust_set(groups, next_epoch).authorities
+        };
+        assert_eq!(list_authorities(Epoch(first_epoch.0 - 1)), [(PARTY, "old".to_owned())]);
+        assert_eq!(list_authorities(first_epoch), []);
+        assert_eq!(list_authorities(Epoch(first_epoch.0 - 17)), [], "an outdated ledger");
+    }
+}
+
 /// The operator that leaves one group may be the one that gets another, and would then have every component.
 #[test]
 fn new_operator_is_recorded_only_once_no_retired_operator_is_trusted() {

@@ -26,6 +26,8 @@ pub struct FileSystem {
     changed_paths: BTreeSet<String>,
     /// Makes every write fail.
     pub is_full: bool,
+    /// Makes the creation of a file fail. Existing files still grow.
+    pub lacks_free_inodes: bool,
     /// Makes every sync a no-op: a planted bug.
     pub ignores_sync: bool,
     /// Ends the process after this many more writes and syncs.
@@ -110,6 +112,9 @@ impl FileSystem {
 
     fn open_or_create_file(&mut self, path: &str) -> io::Result<SharedFile> {
         self.check_directory(get_directory(path))?;
+        if self.lacks_free_inodes && !self.files.contains_key(path) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         self.changed_paths.insert(path.to_owned());
         Ok(self.files.entry(path.to_owned()).or_default().clone())
     }

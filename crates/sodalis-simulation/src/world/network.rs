@@ -128,12 +128,19 @@ impl SimulatedLinks {
         });
         Ok(connection)
     }
+
+    async fn wait_for_egress(&self) {
+        self.machine.wait_until_resumed().await;
+        if self.machine.conditions.borrow().has_blocked_egress {
+            let _ = self.machine.conditions.subscribe().wait_for(|it| !it.has_blocked_egress).await;
+        }
+    }
 }
 
 #[async_trait::async_trait]
 impl Links for SimulatedLinks {
     async fn send_on_route(&self, route: &Route, request: Request) -> Result<Message, CallError> {
-        self.machine.wait_until_resumed().await;
+        self.wait_for_egress().await;
         let connection = self.get_connection(route, request.lane)?;
         let call = async {
             let _permit = connection.wait_for_session().await.window.acquire().await;
@@ -147,7 +154,7 @@ impl Links for SimulatedLinks {
     }
 
     async fn probe_route(&self, route: &Route) -> Result<(), CallError> {
-        self.machine.wait_until_resumed().await;
+        self.wait_for_egress().await;
         let connection = self.get_connection(route, Lane::Control)?;
         connection.run_until_failure(connection.send_ping(PROBE_PADDING_LENGTH)).await
     }

@@ -1,8 +1,9 @@
 //! The status of every group, and what follows from them together.
 
+use anyhow::ensure;
 use futures::future::join_all;
 use sodalis_net::{CallError, Peer};
-use sodalis_protocol::liveness::Turn;
+use sodalis_protocol::liveness::{Turn, find_silent_groups};
 use sodalis_protocol::member_api::GroupStatus;
 use sodalis_protocol::{Consortium, GroupId, GroupSet};
 
@@ -35,6 +36,9 @@ impl GroupSurvey {
     }
 
     /// Returns the groups that have a leader, take part in the current epochs, and have no overdue one.
+    ///
+    /// A group also needs a majority of ready voters under its current operator. Other nodes still answer a
+    /// query, but refuse the other groups' probes.
     pub fn list_healthy_groups(&self, consortium: &Consortium) -> GroupSet {
         let groups = self.select_groups(|status| {
             let epoch = status.head.next_epoch;
@@ -44,18 +48,32 @@ impl GroupSurvey {
                 && !status.is_fenced
                 && waited_millis < consortium.get_configuration(epoch).timing.vote_deadline_ms
         });
-        groups.into_iter().filter(|&group| !self.awaits_successor(group, consortium)).collect()
+        let reports = Vec::from_iter(self.list_statuses().map(|(_, status)| &status.liveness));
+        let silent_groups = find_silent_groups(reports.into_iter(), GroupSet::FOUR);
+        groups.into_iter().filter(|group| !silent_groups.contains(group)).collect()
     }
 
-    /// Returns whether `group` has lost its operator. The successor answers before its version starts,
-    /// but the other groups probe only the nodes of the lost one.
-    fn awaits_successor(&self, group: GroupId, consortium: &Consortium) -> bool {
-        let witnesses = self.select_groups(|status| {
-            let mut pending = consortium.list_versions_from(status.head.next_epoch).skip(1);
-            status.liveness.suspected_groups.contains(&group)
-                && pending.any(|version| version.replaced_group == Some(group))
-        });
-        witnesses.len() >= consortium.get_latest().get_quorums().one_honest
+    /// Fails unless all of `groups` are healthy, and none has announced maintenance. `consequence` says why
+    /// they are needed.
+    pub fn check_availability(
+        &self,
+        groups: GroupSet,
+        consortium: &Consortium,
+        consequence: &str,
+    ) -> anyhow::Result<()> {
+        let healthy_groups = self.list_healthy_groups(consortium);
+        let announcing_groups = self.select_groups(|status| status.liveness.is_in_maintenance);
+        for group in groups {
+            ensure!(
+                healthy_groups.contains(&group),
+                "group {group} is not healthy, so {consequence}; see `sodalis status`"
+            );
+            ensure!(
+                !announcing_groups.contains(&group),
+                "group {group} is in maintenance; wait until its operator ends that"
+            );
+        }
+        Ok(())
     }
 
     /// Returns `None` for a consortium of three groups, and if fewer than three have answered.
@@ -122,5 +140,20 @@ mod tests {
         let list_healthy = |count| create_survey(&history, count).list_healthy_groups(&history);
         assert_eq!(list_healthy(1), GroupSet::FOUR, "one group's report may be false");
         assert_eq!(list_healthy(2), GroupSet::FOUR.without(C));
+    }
+
+    #[test]
+    fn group_that_refuses_probes_or_is_in_maintenance_is_not_available() {
+        let consortium = TestConsortium::with_groups(GroupSet::FOUR, 5, |_| {}).consortium;
+        let find_error = |survey: &GroupSurvey| {
+            let result = survey.check_availability(GroupSet::THREE, &consortium, "results stop");
+            result.err().map(|error| error.to_string())
+        };
+        let mut survey = create_survey(&consortium, 1);
+        assert_eq!(find_error(&survey), None);
+        survey.answers[C.get_index()].1.as_mut().unwrap().1.liveness.is_in_maintenance = true;
+        assert!(find_error(&survey).unwrap().contains("group c is in maintenance"));
+        let error = find_error(&create_survey(&consortium, 2)).unwrap();
+        assert!(error.contains("group c is not healthy"), "{error}");
     }
 }

@@ -20,24 +20,16 @@ pub async fn start_maintenance(connection: &Connection, group: GroupId) -> anyho
         "a consortium of three groups has no spare; maintain one node at a time"
     );
     let survey = GroupSurvey::query_groups(connection).await;
-    let healthy_groups = survey.list_healthy_groups(consortium);
-    let announcing_groups = survey.select_groups(|status| status.liveness.is_in_maintenance);
-    for other in connection.get_current_groups().without(group) {
-        ensure!(
-            healthy_groups.contains(&other),
-            "group {other} is not healthy, so results need group {group}; see `sodalis status`"
-        );
-        ensure!(
-            !announcing_groups.contains(&other),
-            "group {other} is in maintenance; wait until its operator ends that"
-        );
-    }
+    let others = connection.get_current_groups().without(group);
+    survey.check_availability(others, consortium, &format!("results need group {group}"))?;
     connection.call_group(group, &SetMaintenance(true)).await?;
     let timing = consortium.get_latest().timing;
     let duration = Duration::from_millis(2 * (timing.get_epoch_millis() + timing.vote_deadline_ms));
     timeout(duration, wait_until_spare(connection, group)).await.with_context(|| {
         format!("the maintenance is announced, but group {group} is not the spare; keep it running")
     })?;
+    // The ledger may have recorded the removal of a group meanwhile, and the group then refuses this.
+    connection.call_group(group, &SetMaintenance(true)).await?;
     println!("group {group} is the spare, and its nodes may be stopped");
     Ok(())
 }

@@ -51,6 +51,25 @@ async fn one_lying_group_does_not_move_the_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn delayed_responses_of_two_groups_that_were_paused_lose_no_accuracy() {
+    let mut clock = TimeEstimator::new(TimeRole::Gateway, NOW_MILLIS);
+    for group in GroupSet::FOUR {
+        add_response(&mut clock, group, [NOW_MILLIS; 2], NOW_MILLIS);
+    }
+    tokio::time::advance(Duration::from_secs(15)).await;
+    let sent_at = LocalTime::new(NOW_MILLIS + 15_000);
+    tokio::time::advance(Duration::from_secs(1)).await;
+    let wall_millis = NOW_MILLIS + 16_000;
+    for group in [GroupId::C, GroupId::D] {
+        add_response(&mut clock, group, [wall_millis; 2], wall_millis);
+    }
+    for group in [GroupId::A, GroupId::B] {
+        add_report(&mut clock, group, [wall_millis; 2], sent_at, wall_millis);
+    }
+    assert_eq!(clock.take_reading(wall_millis).accuracy, ClockAccuracy::Accurate);
+}
+
+#[tokio::test(start_paused = true)]
 async fn any_one_of_four_groups_may_lie_or_be_down() {
     let wall_millis = NOW_MILLIS + HOUR_MILLIS;
     for false_millis in [None, Some(0), Some(wall_millis), Some(u64::MAX)] {

@@ -72,6 +72,28 @@ async fn large_step_of_two_groups_is_never_followed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_steps_of_two_groups_add_up_to_one_step_at_most() {
+    for (role, step) in [(Node, 15_000), (Node, 900), (Gateway, 15_000), (Gateway, 400)] {
+        let mut fixture = Fixture::start_synchronized(role).await;
+        for offset in (1..=100).map(|index| index * step) {
+            let error = fixture.run_clocks(offset, [Some(offset), Some(offset), Some(0)], 2).await;
+            assert!(error < Some(21_000), "{role:?}, step={step}, error={error:?}");
+        }
+        assert_eq!(fixture.run_clocks(0, CORRECT, 1).await, Some(0));
+    }
+}
+
+/// The first group's clocks and the process's monotonic clock lose 500 ppm.
+#[tokio::test(start_paused = true)]
+async fn node_follows_the_drift_of_two_groups_without_a_limit() {
+    let mut fixture = Fixture::start_synchronized(Node).await;
+    for offset in (1..=1_000).map(|index| index * 50) {
+        let error = fixture.run_clocks(0, [Some(0), Some(offset), Some(offset)], 100).await;
+        assert!(error.unwrap().abs_diff(offset) <= 500, "offset={offset}, error={error:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_follows_a_forward_step_of_three_groups_after_a_minute() {
     let mut fixture = Fixture::start_synchronized(Node).await;
     assert_eq!(fixture.run_clocks(DAY, [Some(DAY); 3], 60).await, Some(0));

@@ -10,6 +10,7 @@
 mod checkpoints;
 mod faulty_group;
 mod group;
+mod liveness;
 mod model;
 mod properties;
 mod receipts;
@@ -228,7 +229,26 @@ fn check_walk_with_pools(seed: u64, pool_index: usize) {
     }
     // Among three groups, a faulty one can stall the ledger.
     if groups == GroupSet::FOUR || faulty_group.is_none() {
-        assert!(model.can_finish(&world), "seed={seed}: the ledger stalls in {scenario:?}");
+        let impairments = model.list_impairments(&world);
+        for impaired in [None, impairments[draw_index(impairments.len())]] {
+            assert!(
+                model.can_finish(&world, impaired),
+                "seed={seed}: the ledger stalls with {impaired:?} in {scenario:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_impairment_of_one_group_stalls_the_ledger() {
+    for (groups, faulty_group) in [(SIZES[0], None), (SIZES[1], None), (SIZES[1], Some(GroupId::B))]
+    {
+        let subjects = &[Subject::Manifest, Subject::Outcome];
+        let model = ProtocolModel::new(Scenario { groups, faulty_group, subjects, ..TWO_EPOCHS });
+        let world = model.init_states().remove(0);
+        for impaired in model.list_impairments(&world) {
+            assert!(model.can_finish(&world, impaired), "{impaired:?} in {:?}", model.scenario);
+        }
     }
 }
 

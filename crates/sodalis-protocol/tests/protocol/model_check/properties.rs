@@ -1,18 +1,15 @@
 //! What must hold in every state of the model.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use sodalis_protocol::agreement::{Instance, Subject, Value};
-use sodalis_protocol::epoch::{LocalEndorsement, Planner, Record, StatementStore, ViewTimers};
 use sodalis_protocol::ledger::{Manifest, Outcome, UnsignedEntry};
 use sodalis_protocol::{Digest, Epoch, GroupSet};
 use stateright::Property;
 
 use super::Member;
-use super::group::HonestGroup;
 use super::model::{BODY_HASH, ProtocolModel, RELIABLE_MEMBER_COUNT, World};
 use super::transcript::Content;
-use crate::group::{FIRST, create_default_planner};
 
 pub const UNIQUE: &str = "an instance decides at most one value";
 pub const INCLUDES_HEALTHY: &str = "a healthy member contributes";
@@ -158,48 +155,6 @@ impl ProtocolModel {
                 Content::Approval(hash) => Some(hash) == expected_hash,
                 _ => true,
             })
-        })
-    }
-
-    /// Returns whether the honest groups make all epochs final if every statement set arrives from now
-    /// on, and the faulty group sends nothing more.
-    pub fn can_finish(&self, world: &World) -> bool {
-        const ROUND_MILLIS: u64 = 200;
-        let (mut groups, mut timers) = (world.groups.clone(), BTreeMap::<_, ViewTimers>::new());
-        let end_epoch = FIRST + self.scenario.epoch_count;
-        (0..200).any(|round| {
-            let senders = groups.clone();
-            for (&id, group) in &mut groups {
-                let mut store = StatementStore::default();
-                senders.values().for_each(|sender| sender.send_statements(group, &mut store));
-                let plan = Planner {
-                    unix_millis: self.get_close_millis() + 6_000 + round * ROUND_MILLIS,
-                    leadership_millis: 1_000 + round * ROUND_MILLIS,
-                    view_timers: timers.entry(id).or_default(),
-                    ..create_default_planner(
-                        id,
-                        &self.versions.get_history(&group.state),
-                        &group.state,
-                        &store,
-                    )
-                }
-                .create_plan();
-                timers.insert(id, plan.view_timers);
-                let bodies = (plan.missing_bodies.into_keys())
-                    .map(|(epoch, body_hash)| Record::StoreBody { epoch, body_hash });
-                let endorsement = LocalEndorsement::Publish { body_hash: BODY_HASH };
-                let endorsements =
-                    self.list_epochs().map(|epoch| Record::Endorsement { epoch, endorsement });
-                let entries =
-                    (senders.values().flat_map(|it| it.state.get_final_epochs().values()))
-                        .map(|it| Record::Adopt(it.entry.clone()));
-                let state = group.apply_records(
-                    plan.records.into_iter().chain(bodies).chain(endorsements).chain(entries),
-                );
-                let history = self.versions.get_history(&state);
-                *group = HonestGroup::sign_state(id, state, &store, &history);
-            }
-            groups.values().all(|group| group.state.get_head().next_epoch >= end_epoch)
         })
     }
 }

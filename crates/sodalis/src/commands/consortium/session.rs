@@ -11,6 +11,7 @@ use sodalis_protocol::{Configuration, Consortium, Digest};
 
 use crate::administration::connection::Connection;
 use crate::administration::differences::print_proposal;
+use crate::administration::group_survey::GroupSurvey;
 use crate::administration::pool::{fetch_proposals, find_missing_approvals};
 use crate::administration::progress::ProposalProgress;
 use crate::administration::proposal::check_proposal;
@@ -128,6 +129,12 @@ impl Session {
         }
         if has_current_signer && !ignores_approvals {
             check_approvals(connection, &proposal.configuration).await?;
+        }
+        let groups = proposal.configuration.get_groups();
+        if groups.len() < parent.get_groups().len() {
+            let consequence = "every epoch would fail without a fourth group";
+            let survey = GroupSurvey::query_groups(connection).await;
+            survey.check_availability(groups, &connection.consortium, consequence)?;
         }
         let request = SubmitProposal(proposal);
         connection.call_group(group, &request).await?;

@@ -1,0 +1,112 @@
+//! Whenever an outage of groups ends, each epoch has all healthy members or fails.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rayon::prelude::*;
+use sodalis_protocol::GroupId::{A, B, C, D};
+use sodalis_protocol::ledger::Status;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
+use sodalis_simulation::cluster::group_faults::GroupFault;
+use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::faults::Fault;
+use sodalis_simulation::world::run_simulation;
+
+const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
+const MEMBER_COUNT: usize = 7;
+const FAULTS: [GroupFault; 4] = [
+    GroupFault::CutOff,
+    GroupFault::AllNodes(Fault::Pause),
+    GroupFault::AllNodes(Fault::Kill),
+    GroupFault::AllNodes(Fault::Isolation),
+];
+
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    groups: GroupSet,
+    lost_groups: &'static [GroupId],
+    fault: GroupFault,
+    /// Relative to the close of the second epoch, like `end_millis`.
+    start_millis: i64,
+    end_millis: i64,
+}
+
+/// Returns the violations of the run.
+fn run_outage(outage: Outage) -> Vec<String> {
+    let Outage { groups, lost_groups, fault, start_millis, end_millis } = outage;
+    let report = run_simulation(end_millis as u64, async |world| {
+        world.set_groups(groups);
+        let shape = ClusterShape { member_count: MEMBER_COUNT, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        cluster.sleep_until_offset(5_000).await;
+        cluster.sleep_until_offset(start_millis).await;
+        let duration = Duration::from_millis((end_millis - start_millis) as u64);
+        join_all(lost_groups.iter().map(|&it| fault.inject_into(&cluster, it, duration))).await;
+        // The next epoch may be fenced.
+        let last_epoch = cluster.get_current_epoch() + 1;
+        cluster.wait_for_result(last_epoch).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        for result in results.iter().filter(|it| it.epoch <= last_epoch) {
+            let (epoch, status, count) = (result.epoch, result.status, result.contributors.len());
+            let may_fail = epoch < last_epoch;
+            if !(status == Status::Failed && may_fail || count == MEMBER_COUNT) {
+                let description = format!("epoch {epoch} is {status} with {count} contributors");
+                world.report_violation("outage", description);
+            }
+        }
+        if results.iter().all(|result| result.epoch != last_epoch) {
+            world.report_violation("outage", format_args!("epoch {last_epoch} has no result"));
+        }
+    });
+    report.violations.into_iter().map(|violation| format!("{outage:?}: {violation}")).collect()
+}
+
+/// Runs each of `faults` from before a close and from within the uploads, until each of `ends_millis`.
+fn check_outages(
+    groups: GroupSet,
+    lost_groups: &'static [GroupId],
+    faults: &[GroupFault],
+    ends_millis: &[i64],
+) {
+    let outages = faults.iter().flat_map(|&fault| {
+        ends_millis.iter().enumerate().map(move |(index, &end_millis)| {
+            let start_millis = [-2_000, 200][index % 2];
+            Outage { groups, lost_groups, fault, start_millis, end_millis }
+        })
+    });
+    let violations: Vec<_> = Vec::from_iter(outages).into_par_iter().flat_map(run_outage).collect();
+    assert!(violations.is_empty(), "{}", violations.join("\n"));
+}
+
+#[test]
+fn outage_of_two_groups_leaves_out_no_member() {
+    check_outages(GroupSet::FOUR, &[C, D], &FAULTS[..2], &[9_300, 9_700, 24_000]);
+}
+
+#[test]
+fn pause_of_all_groups_leaves_out_no_member() {
+    check_outages(GroupSet::FOUR, &[A, B, C, D], &FAULTS[1..2], &[9_900, 2_900, 13_500]);
+}
+
+#[test]
+fn outage_of_two_of_three_groups_leaves_out_no_member() {
+    check_outages(GroupSet::THREE, &[B, C], &FAULTS[..1], &[9_700, 14_000]);
+}
+
+#[test]
+#[ignore = "extended: 2,000 runs"]
+fn outages_that_end_at_any_instant_leave_out_no_member() {
+    let ends_millis = Vec::from_iter((0..100).map(|index| 300 + 401 * index));
+    let cases: [(_, &[_]); 5] = [
+        (GroupSet::FOUR, &[C, D]),
+        (GroupSet::FOUR, &[A, B, C, D]),
+        (GroupSet::THREE, &[C]),
+        (GroupSet::THREE, &[B, C]),
+        (GroupSet::THREE, &[A, B, C]),
+    ];
+    for (groups, lost_groups) in cases {
+        check_outages(groups, lost_groups, &FAULTS, &ends_millis);
+    }
+}

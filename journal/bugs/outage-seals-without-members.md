@@ -1,0 +1,10 @@
+# After an outage of two groups, an epoch was sealed without healthy members
+
+- **Found by** two independent models, which tested the agreement and overload.
+- **Symptom:** if the outage ended about 9 s after a close, the epoch was published with as few as 5 of 12 members. After a longer one, it was withheld with none. After an epoch without uploads, the next was sealed 3 s after its close, whatever was missing.
+- **Cause:** the seal's deadlines counted from the close, also while no member could obtain a certificate. And only the members of the previous epoch were expected, even if that epoch had none.
+- **Fix:** every voter records since when each other group has sent its reports without a gap or a suspicion. Until the groups that can accept an upload have been a quorum for `max_seal_deadline_ms`, a leader seals only if no awaited member is missing. If that passes the endorsement deadline, the epoch fails. A fenced or revoked group does not count. The expected members are those since the last epoch that had uploads and a complete wait, or all members if the group retains no such epoch.
+- **Why one group gains nothing:** the quorum omits one group, so one silent group changes no wait. Among three groups, the extension ends once both others have sealed, because the manifest then has their seals.
+- **Rejected:** restarting only the 3 s deadline. After an outage, gateways retry up to 4 s apart. Also rejected: a clock that starts with the leadership, which would delay each ordinary change of leader.
+- **Cost:** if a member is really down, the epochs that close within 10 s of an outage wait for it until then, or fail. No format or message changes. A group that still runs 0.4.0 seals early, but every manifest has the union of three seals.
+- **Tests:** `sodalis-simulation/tests/outages.rs`. Its three short tests failed before the fix. The extended one ends kills, pauses, cuts and isolations at 100 instants.
