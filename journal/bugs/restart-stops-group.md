@@ -1,7 +1,7 @@
 # A group of three stops if one voter restarts while another is down
 
-**Fixed in 0.4.0.** The argument below still holds: the two voters cannot rule out an old disk. They now
-continue anyway, and [a fence](../restart-fence.md) keeps them from signing a second seal.
+**Open again since 0.4.1.** The two voters cannot rule out an old disk. In 0.4.0 they continued anyway, behind
+[a fence](../restart-fence.md), which [lost committed records](old-voter-loses-committed-records.md).
 
 - **Found by** the [design of the recovery](../consensus.md), and reproduced by an independent model that checked clients' histories.
 - **Symptom:** epochs fail although two of three voters run.

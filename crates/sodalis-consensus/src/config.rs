@@ -80,11 +80,6 @@ impl Timeouts {
         self.get_learner_heartbeat_interval() + self.proposal
     }
 
-    /// Returns how long a majority without a leader waits for the other voters before it restarts.
-    pub(crate) fn get_absent_voter_timeout(&self) -> Duration {
-        self.election * 5
-    }
-
     /// Returns the timeout of a call whose answer waits for one fsync.
     pub(crate) fn get_write_timeout(&self) -> Duration {
         self.election * 4

@@ -7,16 +7,9 @@
 
 /// Keeps terms below 2^53, so that metrics represent them exactly.
 const ELECTION_BIT_COUNT: u32 = 18;
-/// An incarnation that is derived from the time counts intervals of this length.
-const INCARNATION_MILLIS: u64 = 100;
 
 pub fn get_incarnation(term: u64) -> u64 {
     term >> ELECTION_BIT_COUNT
-}
-
-/// Returns an incarnation above all that any voter can have reached before `unix_millis`.
-pub fn convert_to_incarnation(unix_millis: u64) -> u64 {
-    (unix_millis / INCARNATION_MILLIS).min(get_incarnation(u64::MAX / 2))
 }
 
 /// Returns a term in the first half of `incarnation`.

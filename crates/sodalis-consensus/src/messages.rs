@@ -64,7 +64,7 @@ pub struct LogReport {
     pub is_leader: bool,
     pub is_caught_up: bool,
     /// Whether the node is a voter, and has recently heard from a leader or, as the leader, from a
-    /// majority. Learners also hear from a leader that has no majority.
+    /// majority. Learners also hear from a leader that has no majority. Only release 0.4.0 reads it.
     pub has_leader: bool,
     pub configured_voters: BTreeSet<Name>,
 }

@@ -30,7 +30,6 @@ pub struct Node<S: StateMachine> {
     pub log_store: Mutex<Option<LogStore>>,
     /// Present from the end of recovery until Raft stops.
     pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
-    pub confirmed_clock: ConfirmedClock,
     /// Whether this node has applied entries that its group has lost.
     pub is_log_obsolete: watch::Sender<bool>,
     pub shutdown: CancellationToken,

@@ -5,19 +5,17 @@
 //! least as high as any that a majority which included it can have relied on. It adopts the vote,
 //! which rejects deposed leaders, and supports no candidate whose log ends before the log id.
 //!
-//! There are three ways to obtain one:
+//! There are two ways to obtain one:
 //!
 //! 1. **A majority without this node is running.** Its leader commits a new entry. That entry
 //!    follows everything committed before, and defeats any candidate that holds a forgotten vote.
 //! 2. **Every voter answers.** Every committed entry was on a majority, so the highest log includes
 //!    it as long as only a minority has lost data. A majority of answers would not suffice: the
 //!    silent voter may be the only one left that has the entry.
-//! 3. **A majority with logs has no leader, and the other voters stay silent.** It continues from its
-//!    highest log, which lacks committed entries only if one of its disks is old. Its new term is
-//!    derived from the time, so that it exceeds every term of the silent voters. They therefore cannot
-//!    return and replace newer entries.
 //!
-//! In the third case, and if a majority is starting, committed entries may be gone. The node then
+//! So a group of three stops if one voter restarts while another is down, until that one returns.
+//!
+//! If a majority is starting, committed entries may be gone. The node then
 //! votes only in a new [incarnation](crate::incarnation), which tells the state machine so.
 
 use std::collections::BTreeMap;
@@ -31,11 +29,11 @@ use sodalis_net::CallError;
 use tokio::time::Instant;
 
 use crate::StateMachine;
-use crate::incarnation::{convert_to_incarnation, draw_first_term, get_incarnation};
+use crate::incarnation::{draw_first_term, get_incarnation};
 use crate::messages::{Command, CommandOutcome};
 use crate::node::Node;
 use crate::storage::{Change, LogStore};
-use crate::survey::{Survey, has_learner_with_leader, survey_voters};
+use crate::survey::{Survey, survey_voters};
 use crate::types::{Entry, LogId, Membership, NodeId, Vote};
 
 /// Recovers the node. Returns the log id that a candidate needs for this node's vote.
@@ -47,13 +45,8 @@ pub async fn recover_node<S: StateMachine>(
     let mut last_warning = Instant::now();
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
-    // Since when every survey has found a majority without a leader.
-    let mut leaderless_since = None;
     loop {
-        let survey_time = Instant::now();
         let survey = survey_voters(node, log_store, known_leader.clone()).await;
-        leaderless_since =
-            survey.is_leaderless_majority().then(|| leaderless_since.unwrap_or(survey_time));
         let outcome = match node.is_log_obsolete.send_replace(false) {
             true => Some(Err("the group has lost entries that this node has applied".to_owned())),
             false => join_leader(node, log_store, &survey).await,
@@ -75,15 +68,10 @@ pub async fn recover_node<S: StateMachine>(
             }
             None if survey.is_complete() => RecoveryPoint::from_survey(&survey).map(|point| {
                 match survey.is_majority_starting() {
-                    true => point.raise_incarnation(node, 0),
+                    true => point.raise_incarnation(node),
                     false => point,
                 }
             }),
-            None if leaderless_since
-                .is_some_and(|time| time.elapsed() > timeouts.get_absent_voter_timeout()) =>
-            {
-                recover_without_absent_voters(node, &survey).await
-            }
             None => None,
         };
         if let Some(RecoveryPoint { leader_id, log_id }) = point {
@@ -98,8 +86,7 @@ pub async fn recover_node<S: StateMachine>(
             last_warning = Instant::now();
             tracing::warn!(
                 answered = ?survey.reports.keys().map(NodeId::to_string).collect::<Vec<_>>(),
-                "waiting for a leader, for every voter to answer with the same configured voters, or \
-                 for a majority with logs and the other groups' times"
+                "waiting for a leader, or for every voter to answer with the same configured voters"
             );
         }
         tokio::time::sleep(timeouts.get_heartbeat_interval()).await;
@@ -123,27 +110,15 @@ impl RecoveryPoint {
         Some(Self { leader_id, log_id })
     }
 
-    /// Moves the vote past the log's incarnation and to at least `min_incarnation`, unless another
-    /// starting voter has already done that.
-    fn raise_incarnation<S: StateMachine>(mut self, node: &Node<S>, min_incarnation: u64) -> Self {
-        let incarnation = min_incarnation.max(get_incarnation(self.log_id.leader_id.term) + 1);
+    /// Moves the vote past the log's incarnation, unless another starting voter has already done that.
+    fn raise_incarnation<S: StateMachine>(mut self, node: &Node<S>) -> Self {
+        let incarnation = get_incarnation(self.log_id.leader_id.term) + 1;
         if get_incarnation(self.leader_id.term) < incarnation {
             let term = draw_first_term(incarnation, node.host.generate_public_random());
             self.leader_id = LeaderId { term, node_id: node.config.get_node_id() };
         }
         self
     }
-}
-
-async fn recover_without_absent_voters<S: StateMachine>(
-    node: &Node<S>,
-    survey: &Survey,
-) -> Option<RecoveryPoint> {
-    let (unix_millis, has_leader) =
-        tokio::join!(biased; (node.confirmed_clock)(), has_learner_with_leader(node, survey));
-    let min_incarnation = convert_to_incarnation(unix_millis.filter(|_| !has_leader)?);
-    tracing::warn!("restarting the group without the voters that do not answer");
-    Some(RecoveryPoint::from_survey(survey)?.raise_incarnation(node, min_incarnation))
 }
 
 /// Asks the leader to commit a new entry. Returns `None` if it does not.
@@ -161,8 +136,7 @@ async fn join_leader<S: StateMachine>(
     };
     let timeouts = node.config.timeouts;
     // With another way to recover, a leader that cannot commit must not delay the start.
-    let has_fallback = (survey.is_complete() || survey.is_leaderless_majority())
-        && survey.find_candidate_log_id().is_some();
+    let has_fallback = survey.is_complete() && survey.find_candidate_log_id().is_some();
     let timeout = if has_fallback { timeouts.election } else { timeouts.proposal };
     let response = node.network.create_client(leader, address).call_node(command, timeout).await;
     if let Err(error @ CallError::Invalid(_)) = &response {

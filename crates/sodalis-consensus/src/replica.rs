@@ -54,7 +54,7 @@ impl<S: StateMachine> Replica<S> {
         router: &mut Router,
         config: ReplicaConfig,
         initial_state: S,
-        confirmed_clock: ConfirmedClock,
+        _confirmed_clock: ConfirmedClock,
     ) -> Result<Self, ConfigError> {
         config.validate_fields()?;
         let (config, initial_state) = (Arc::new(config), Arc::new(initial_state));
@@ -75,7 +75,6 @@ impl<S: StateMachine> Replica<S> {
             status,
             log_store: Mutex::default(),
             instance: Mutex::default(),
-            confirmed_clock,
             is_log_obsolete: watch::Sender::default(),
             shutdown: CancellationToken::new(),
         });

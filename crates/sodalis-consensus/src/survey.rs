@@ -45,12 +45,6 @@ impl Survey {
         membership.nodes().filter(move |(node_id, _)| node_ids.contains(node_id))
     }
 
-    /// During a change of the voters, both the old and the new ones must have such a majority.
-    fn is_true_of_majority(&self, predicate: impl Fn(&LogReport) -> bool) -> bool {
-        let voter_sets = self.get_highest_log().membership.get_joint_config();
-        !voter_sets.is_empty() && voter_sets.iter().all(|it| self.is_true_of_most(it, &predicate))
-    }
-
     fn is_true_of_most(
         &self,
         voters: &BTreeSet<NodeId>,
@@ -65,23 +59,6 @@ impl Survey {
     pub fn is_majority_starting(&self) -> bool {
         let voter_sets = self.get_highest_log().membership.get_joint_config();
         voter_sets.iter().any(|voters| self.is_true_of_most(voters, |report| !report.is_caught_up))
-    }
-
-    /// Returns whether this node is one of a majority of voters that have logs, and none has a leader.
-    pub fn is_leaderless_majority(&self) -> bool {
-        // Entry 0 only creates the group.
-        let has_log =
-            |report: &LogReport| report.log.last_log_id.as_ref().is_some_and(|id| id.index > 0);
-        self.get_highest_log().membership.voter_ids().any(|voter| voter == self.own_id)
-            && self.is_true_of_majority(has_log)
-            && self.reports.values().all(|report| !self.has_working_leader(report))
-    }
-
-    /// A leader without a majority still sends heartbeats, so its own report overrules its followers'.
-    fn has_working_leader(&self, report: &LogReport) -> bool {
-        let leader =
-            report.log.vote.as_ref().and_then(|it| self.reports.get(&it.leader_id.node_id));
-        report.has_leader && leader.is_none_or(|leader| leader.has_leader)
     }
 
     /// Returns whether this node and every other configured voter have no log, and agree on who the
@@ -141,17 +118,4 @@ pub async fn survey_voters<S: StateMachine>(
         }
         survey.reports.extend(join_all(queries).await.into_iter().flatten());
     }
-}
-
-/// Returns whether a node that `survey` takes for a learner has a leader. If the surveyed logs are
-/// old, that node may have become a voter since.
-pub async fn has_learner_with_leader<S: StateMachine>(node: &Node<S>, survey: &Survey) -> bool {
-    let membership = &survey.get_highest_log().membership;
-    let queries = membership.non_write_voter_ids().map(|node_id| async move {
-        let client = node.network.create_client(&node_id, membership.get_node(&node_id)?);
-        let report =
-            client.call_node(QueryLog { voter: None }, node.config.timeouts.election).await.ok()?;
-        Some(report.has_leader)
-    });
-    join_all(Vec::from_iter(queries)).await.contains(&Some(true))
 }

@@ -42,19 +42,47 @@ fn assert_only_new_records(group: &RaftGroup) {
 }
 
 #[test]
-fn majority_with_intact_disks_restarts_without_the_other_voters_and_loses_nothing() {
+fn restarted_voter_waits_for_the_absent_ones_and_loses_nothing() {
     for (voter_count, first_offset) in [(3, 0), (3, 1), (3, 2), (5, 0), (5, 1)] {
         check_group(voter_count, 1, async |group, leader| {
-            group.confirm_time();
             let get_machine =
                 |offset: usize| &group.machines[(leader + first_offset + offset) % voter_count];
             (1..=voter_count / 2).for_each(|offset| get_machine(offset).cut_power());
             sleep(ONE_SECOND).await;
             Fault::PowerLoss.inject_into(get_machine(0), Duration::ZERO).await;
             let is_ready = || get_machine(0).is_ready();
+            assert_eq!(group.world.wait_until(ONE_SECOND * 20, is_ready).await, None);
+            (1..=voter_count / 2).for_each(|offset| get_machine(offset).start_process());
             assert!(group.world.wait_until(ONE_SECOND * 6, is_ready).await.is_some());
         });
     }
+}
+
+/// Only the absent voter still has the record.
+#[test]
+fn voter_with_an_old_disk_loses_no_record_while_another_is_down() {
+    run_simulation(0, async |world| {
+        let group = &RaftGroup::new(&world, 3, 0);
+        group.confirm_time();
+        group.check_recovery().await;
+        let backups = back_up_disks(group, 1);
+        let set_blocked = |is_blocked| {
+            for other in [&group.machines[0], &group.machines[2]] {
+                world.set_link_blocked(other, &group.machines[1], is_blocked);
+                world.set_link_blocked(&group.machines[1], other, is_blocked);
+            }
+        };
+        set_blocked(true);
+        sleep(ONE_SECOND * 3).await;
+        commit_records(group, LOST_RECORD, 1).await;
+        group.machines[2].cut_power();
+        restore_disks(group, backups);
+        set_blocked(false);
+        group.machines[0].start_process();
+        sleep(ONE_SECOND * 30).await;
+        group.check_recovery().await;
+        assert!(group.get_replica(1).unwrap().get_state().0.contains(&LOST_RECORD));
+    });
 }
 
 #[test]
@@ -86,7 +114,7 @@ fn starting_voter_that_cannot_reach_the_leader_does_not_restart_the_group() {
 
 /// The absent voter has a longer log than the two others, from later incarnations.
 #[test]
-fn absent_voter_does_not_replace_the_records_of_a_majority_with_old_disks() {
+fn majority_with_old_disks_gets_the_records_of_the_absent_voter() {
     for seed in 0..5 {
         run_simulation(seed, async |world| {
             let group = &RaftGroup::new(&world, 3, 0);
@@ -99,10 +127,14 @@ fn absent_voter_does_not_replace_the_records_of_a_majority_with_old_disks() {
             }
             group.machines[2].cut_power();
             restore_disks(group, backups);
-            restart_machines(group, 0..2).await;
-            commit_records(group, NEW_RECORD, 1).await;
-            restart_machines(group, 0..3).await;
-            assert_only_new_records(group);
+            group.machines[..2].iter().for_each(|machine| machine.start_process());
+            sleep(ONE_SECOND * 20).await;
+            assert_eq!(group.find_leader(), None);
+            group.check_recovery().await;
+            for index in 0..3 {
+                let history = group.get_replica(index).unwrap().get_state();
+                assert_eq!(history.0.iter().filter(|it| **it == LOST_RECORD).count(), 30);
+            }
         });
     }
 }
