@@ -8,11 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use sodalis_aggregator::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
-use sodalis_host::{IfExists, get_unix_millis, parse_file, read_toml_file, write_private_file};
+use sodalis_host::{
+    IfExists, get_unix_millis, ignore_not_found, parse_file, read_toml_file, write_private_file,
+};
+use sodalis_ledger::fetch_entries;
+use sodalis_net::Peer;
 use sodalis_protocol::config::Proposal;
 use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, Digest, Name, PublicKey, Signature};
+use sodalis_protocol::{Consortium, Digest, GroupId, Name, PublicKey, Signature};
 
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::differences::print_proposal;
@@ -78,7 +82,7 @@ enum Action {
         /// The directory of this operator's private keys
         #[arg(long, value_name = "DIR", default_value = "keys")]
         keys: PathBuf,
-        /// Use this consortium.toml, and do not ask the group
+        /// Use this consortium.toml, and do not ask the group; run `accept` first
         #[arg(long, value_name = "FILE")]
         offline: Option<PathBuf>,
         /// The signature file to write
@@ -112,21 +116,23 @@ struct SignatureFile {
 
 #[tokio::main]
 pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow::Result<()> {
-    if let Action::Sign { checkpoint, keys, offline: Some(history), output } = &action {
+    if let Action::Sign { checkpoint: path, keys, offline: Some(history), output } = &action {
         let consortium = parse_file(history, str::parse)?;
-        let checkpoint = read_checkpoint(checkpoint, &consortium)?;
-        return sign_checkpoint(&checkpoint, &consortium, keys, output);
+        let checkpoint = read_checkpoint(path, &consortium)?;
+        let (group, file) = sign_checkpoint(&checkpoint, &consortium, keys)?;
+        check_acceptance(path, group, file.checkpoint, checkpoint.proposal.is_some())?;
+        return write_signature_file(group, &file, output);
     }
     if let Action::Export { backup, output } = &action {
         return export_backup(backup, output);
     }
     let config_path = connection.find_config_path()?;
     let connect = || Connection::connect_to_groups(&config_path);
-    let accept_checkpoint = async |path: PathBuf| {
+    let accept_checkpoint = async |path: &Path| {
         let connection = connect().await?;
-        let checkpoint = read_checkpoint(&path, &connection.consortium)?;
+        let checkpoint = read_checkpoint(path, &connection.consortium)?;
         call_own_group(&connection, AcceptCheckpoint(checkpoint.clone())).await?;
-        anyhow::Ok((checkpoint, connection.consortium))
+        anyhow::Ok((checkpoint, connection))
     };
     match action {
         Action::Export { .. } => unreachable!("it needs no configuration, and has returned above"),
@@ -138,10 +144,17 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
         Action::Propose { ignore_member, proposal, output } => {
             propose_checkpoint(&connect().await?, ignore_member, &proposal, &output).await?;
         }
-        Action::Accept { checkpoint } => drop(accept_checkpoint(checkpoint).await?),
+        Action::Accept { checkpoint: path } => {
+            let (checkpoint, connection) = accept_checkpoint(&path).await?;
+            let path = get_acceptance_path(&path, connection.get_own_group()?);
+            let fingerprint = checkpoint.compute_fingerprint(&connection.consortium);
+            write_private_file(&path, &format!("{fingerprint}\n"), IfExists::Replace)?;
+            println!("the group has accepted it; `sign --offline` also needs {}", path.display());
+        }
         Action::Sign { checkpoint, keys, output, .. } => {
-            let (checkpoint, consortium) = accept_checkpoint(checkpoint).await?;
-            sign_checkpoint(&checkpoint, &consortium, &keys, &output)?;
+            let (checkpoint, connection) = accept_checkpoint(&checkpoint).await?;
+            let (group, file) = sign_checkpoint(&checkpoint, &connection.consortium, &keys)?;
+            write_signature_file(group, &file, &output)?;
         }
         Action::Apply { checkpoint, signatures } => {
             apply_checkpoint(&connect().await?, &checkpoint, &signatures).await?;
@@ -154,10 +167,15 @@ async fn call_own_group<R: Rpc>(
     connection: &Connection,
     request: R,
 ) -> anyhow::Result<R::Response> {
+    let peer = find_own_node(connection).await?;
+    Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?)
+}
+
+async fn find_own_node(connection: &Connection) -> anyhow::Result<Peer> {
     let group = connection.get_own_group()?;
     let (peer, _) = (connection.query_group(group).await)
         .with_context(|| format!("no node of group {group} answers"))?;
-    Ok(connection.client.call_rpc(&peer, &request, CALL_TIMEOUT).await?)
+    Ok(peer)
 }
 
 async fn propose_checkpoint(
@@ -217,8 +235,7 @@ fn sign_checkpoint(
     checkpoint: &Checkpoint,
     consortium: &Consortium,
     key_directory: &Path,
-    output: &Path,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<(GroupId, SignatureFile)> {
     let (keys, fingerprint) =
         (KeyDirectory(key_directory.to_owned()), checkpoint.compute_fingerprint(consortium));
     let (mut file, mut own_group) =
@@ -233,7 +250,36 @@ fn sign_checkpoint(
     let group = own_group.with_context(|| {
         format!("{} has no readable key of a current operator", key_directory.display())
     })?;
-    write_private_file(output, &toml::to_string(&file)?, IfExists::Replace)?;
+    Ok((group, file))
+}
+
+fn get_acceptance_path(checkpoint_path: &Path, group: GroupId) -> PathBuf {
+    checkpoint_path.with_added_extension(format!("accepted-by-{group}"))
+}
+
+/// Only a running group can check the members' approvals of a version. The file protects the operator
+/// from its own omission, so it needs no signature.
+fn check_acceptance(
+    checkpoint_path: &Path,
+    group: GroupId,
+    fingerprint: Digest,
+    has_version: bool,
+) -> anyhow::Result<()> {
+    let path = get_acceptance_path(checkpoint_path, group);
+    let text = ignore_not_found(std::fs::read_to_string(&path))?;
+    if text.is_none_or(|text| text.trim() != fingerprint.to_string()) {
+        let cause = format!("{} does not show that group {group} has accepted it", path.display());
+        ensure!(
+            !has_version,
+            "the checkpoint records a version, and {cause}; run `sodalis recovery accept`, and copy that file"
+        );
+        println!("the checkpoint fails any result that only your nodes have, because {cause}");
+    }
+    Ok(())
+}
+
+fn write_signature_file(group: GroupId, file: &SignatureFile, output: &Path) -> anyhow::Result<()> {
+    write_private_file(output, &toml::to_string(file)?, IfExists::Replace)?;
     println!("signed for group {group}");
     Ok(())
 }
@@ -252,6 +298,19 @@ async fn apply_checkpoint(
         signatures.extend(file.signatures);
     }
     call_own_group(connection, ApplyCheckpoint(checkpoint.clone(), signatures)).await?;
+    check_last_entry(connection, &checkpoint).await?;
     println!("the ledger continues at epoch {}", checkpoint.resume_epoch);
+    Ok(())
+}
+
+/// A node skips the entries before its head, also if it has other outcomes for their epochs.
+async fn check_last_entry(connection: &Connection, checkpoint: &Checkpoint) -> anyhow::Result<()> {
+    let expected = checkpoint.list_unsigned_entries().last().context("the checkpoint is empty")?;
+    let (peer, epoch) = (find_own_node(connection).await?, expected.epoch);
+    let entries = fetch_entries(&connection.client, &peer, epoch, CALL_TIMEOUT).await?;
+    ensure!(
+        entries.first().is_none_or(|entry| entry.hash == expected.hash),
+        "the checkpoint has no effect: the ledger has already passed epoch {epoch} with other entries"
+    );
     Ok(())
 }

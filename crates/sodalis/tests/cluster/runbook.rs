@@ -159,6 +159,24 @@ fn runbook_restores_all_groups_without_a_second_result_or_a_dropped_submission()
         assert_eq!(cluster.fetch_text(gateway, "/v1/alarms").unwrap().trim(), "[]");
     }
     verify_ledger(&cluster);
+    check_outdated_checkpoint(&cluster, last_epoch);
+}
+
+/// Extends the applied checkpoint over `published_epoch`, and requires that `apply` then fails.
+fn check_outdated_checkpoint(cluster: &TestCluster, published_epoch: Epoch) {
+    let path = cluster.get_path().join("exchange/checkpoint.json");
+    let mut file: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    file["checkpoint"]["resume_epoch"] = (published_epoch.0 + 1).into();
+    fs::write(path, file.to_string()).unwrap();
+    let sign = "sodalis recovery sign $EXCHANGE/checkpoint.json --offline $BACKUP/consortium.toml \
+                --output $EXCHANGE/$GROUP.checkpoint-signature";
+    for operator in ["a1", "c1", "d1"] {
+        try_script(cluster, sign, operator).unwrap();
+    }
+    wait_until("the checkpoint is refused", || {
+        let error = try_step(cluster, "5.", "c1").expect_err("it was reported as applied");
+        error.contains("has already passed").then_some(())
+    });
 }
 
 /// Requires that `gateway` serves `expected`, which counts its acknowledged submission or is a failure.
@@ -204,7 +222,14 @@ fn runbook_hands_a_lost_group_of_three_to_a_successor() {
         repeat_step(&cluster, "2.", node);
     }
     wait_until("both groups have the same ledger", || try_script(&cluster, blocks[2], "a1").ok());
-    survivors.iter().for_each(|node| repeat_step(&cluster, "4.", node));
+    repeat_step(&cluster, "4.", "a1");
+    let sign_offline = "sodalis recovery sign $EXCHANGE/checkpoint.json \
+                        --offline $EXCHANGE/consortium.toml --output $EXCHANGE/b.checkpoint-signature";
+    let error = try_script(&cluster, sign_offline, "b1").expect_err("no approval was checked");
+    assert!(error.contains("run `sodalis recovery accept`"), "{error}");
+    let accept = "sodalis recovery accept $EXCHANGE/checkpoint.json --config config.toml";
+    wait_until("group b accepts the checkpoint", || try_script(&cluster, accept, "b1").ok());
+    run_script(sign_offline, "b1");
     repeat_step(&cluster, "5.", "b1");
     assert!(run_script(blocks[3], "b1").starts_with("version 2,"));
     run_script(
