@@ -66,7 +66,9 @@ pub(crate) struct BodyIndex {
     pub awaited: BTreeMap<BodyId, usize>,
     /// The size of each stored body.
     stored: BTreeMap<BodyId, u64>,
-    /// The stored bodies that no stored entry names.
+    /// The bodies whose file could not be read. It may be intact, so it is read again.
+    pub unreadable: BTreeSet<BodyId>,
+    /// The stored and unreadable bodies that no stored entry names.
     unreferenced: BTreeSet<BodyId>,
     pub cache: BTreeMap<BodyId, Bytes>,
 }
@@ -76,12 +78,20 @@ impl BodyIndex {
         self.referenced.get(&id.epoch) == Some(&id.hash)
     }
 
+    pub fn has_references(&self) -> bool {
+        !self.referenced.is_empty()
+    }
+
     pub fn find_reference(&self, epoch: Epoch) -> Option<BodyId> {
         Some(BodyId { epoch, hash: *self.referenced.get(&epoch)? })
     }
 
     pub fn is_available(&self, id: BodyId) -> bool {
         self.stored.contains_key(&id) || self.cache.contains_key(&id)
+    }
+
+    fn has_file(&self, id: BodyId) -> bool {
+        self.stored.contains_key(&id) || self.unreadable.contains(&id)
     }
 
     /// Returns whether `id` is unavailable, and no download of it is pending or to be expected.
@@ -139,7 +149,7 @@ impl BodyIndex {
             self.expired.remove(&id);
         }
         let is_missing = is_absent && !self.expired.contains(&id);
-        let is_unreferenced = !self.is_referenced(id) && self.stored.contains_key(&id);
+        let is_unreferenced = !self.is_referenced(id) && self.has_file(id);
         for (set, is_member) in
             [(&mut self.missing, is_missing), (&mut self.unreferenced, is_unreferenced)]
         {
@@ -152,12 +162,20 @@ impl BodyIndex {
     }
 
     fn set_stored_size(&mut self, id: BodyId, size: Option<u64>) {
+        self.unreadable.remove(&id);
         if let Some(size) = size {
             self.stored.insert(id, size);
         } else {
             self.stored.remove(&id);
             self.cache.remove(&id);
         }
+        self.classify_body(id);
+    }
+
+    fn mark_missing(&mut self, id: BodyId, is_unreadable: bool) {
+        self.stored.remove(&id);
+        self.unreadable.remove(&id);
+        self.unreadable.extend(is_unreadable.then_some(id));
         self.classify_body(id);
     }
 
@@ -227,7 +245,10 @@ impl BodyStore {
         let mut index = BodyIndex::default();
         for name in disk.list_directory(DIRECTORY)? {
             if let Some(id) = BodyId::parse_file_name(&name) {
-                index.set_stored_size(id, disk.read_file_size(&id.get_path()).ok());
+                match disk.read_file_size(&id.get_path()) {
+                    Ok(size) => index.set_stored_size(id, Some(size)),
+                    Err(_) => index.mark_missing(id, true),
+                }
             } else if name.ends_with(".tmp") {
                 disk.remove_file(&format!("{DIRECTORY}/{name}"))?;
             }
@@ -272,20 +293,38 @@ impl BodyStore {
         ids.into_keys().for_each(|id| drop(self.read_file(id)));
     }
 
+    /// Makes the unreadable bodies available again whose error has ended.
+    pub fn retry_unreadable_files(&self) {
+        let ids = self.index.borrow().unreadable.clone();
+        ids.into_iter().for_each(|id| drop(self.read_file(id)));
+    }
+
     /// Returns a stored body. One that is unreadable or does not match `id` becomes missing.
     pub fn read_file(&self, id: BodyId) -> Option<Bytes> {
-        if !self.index.borrow().stored.contains_key(&id) {
+        if !self.index.borrow().has_file(id) {
             return None;
         }
-        match self.disk.read_file(&id.get_path()) {
-            Ok(body) if id.matches_body(&body) => return Some(body.into()),
-            Ok(_) => tracing::error!(path = id.get_path(), "the body does not match its hash"),
-            Err(error) => tracing::error!(path = id.get_path(), %error, "cannot read the body"),
-        }
-        self.index.send_modify(|index| {
-            index.stored.remove(&id);
-            index.classify_body(id);
-        });
+        let is_unreadable = match self.disk.read_file(&id.get_path()) {
+            Ok(body) if id.matches_body(&body) => {
+                self.index.send_if_modified(|index| {
+                    let was_unreadable = index.unreadable.contains(&id);
+                    if was_unreadable {
+                        index.set_stored_size(id, Some(body.len() as u64));
+                    }
+                    was_unreadable
+                });
+                return Some(body.into());
+            }
+            Ok(_) => {
+                tracing::error!(path = id.get_path(), "the body does not match its hash");
+                false
+            }
+            Err(error) => {
+                tracing::error!(path = id.get_path(), %error, "cannot read the body");
+                error.kind() != io::ErrorKind::NotFound
+            }
+        };
+        self.index.send_modify(|index| index.mark_missing(id, is_unreadable));
         None
     }
 
@@ -302,5 +341,47 @@ impl BodyStore {
             self.index.send_modify(|index| index.set_stored_size(id, None));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_host::SystemHost;
+    use sodalis_protocol::ledger::{Outcome, compute_body_hash};
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+    use crate::Ledger;
+
+    #[tokio::test]
+    async fn body_that_no_peer_has_is_served_again_after_a_failed_read() {
+        let (keys, directory) = (TestConsortium::new(5), tempfile::tempdir().unwrap());
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let history = watch::Sender::new(keys.consortium.clone());
+        let ledger = Ledger::open_on_host(host, history).await.unwrap();
+        let (genesis, body) = (keys.consortium.get_genesis(), Bytes::from("body"));
+        let (manifest, body_hash) =
+            (keys.create_manifest(genesis.next_epoch), compute_body_hash(&body));
+        let id = ledger.store_body(genesis.next_epoch, body.clone()).await.unwrap();
+        let entry = keys.create_entry(genesis, Outcome::Published { manifest, body_hash });
+        ledger.append_entries(vec![entry]).await.unwrap();
+        let bodies = &ledger.storage.bodies;
+        bodies.index.send_modify(|index| index.cache.clear());
+
+        let [path, moved_path] = [&id.get_path(), "moved"].map(|it| directory.path().join(it));
+        for has_reader in [true, false] {
+            std::fs::rename(&path, &moved_path).unwrap();
+            std::fs::create_dir(&path).unwrap();
+            assert_eq!(ledger.read_body(id).await, None);
+            bodies.index.send_modify(|index| _ = index.expire_bodies(id.epoch..id.epoch + 1));
+            std::fs::remove_dir(&path).unwrap();
+            std::fs::rename(&moved_path, &path).unwrap();
+            if has_reader {
+                assert_eq!(ledger.wait_for_body(id).await, Some(body.clone()));
+            } else {
+                bodies.retry_unreadable_files();
+            }
+            assert!(!ledger.is_body_expired(id), "has_reader={has_reader}");
+        }
     }
 }

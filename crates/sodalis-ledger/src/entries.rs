@@ -1,5 +1,6 @@
 //! The database of entries. Every function blocks on the disk, and none checks the chain.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -30,6 +31,8 @@ const HISTORY: TableDefinition<u32, &str> = TableDefinition::new("history");
 
 pub(crate) struct EntryStore {
     database: Database,
+    /// The entries before this epoch are those that [`Self::remove_entries_before`] has kept.
+    first_unpruned_epoch: Cell<Epoch>,
 }
 
 /// What a ledger keeps in memory about its stored entries.
@@ -62,7 +65,7 @@ impl EntryStore {
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let database = disk.open_database(DATABASE_PATH, &builder).map_err(redb::Error::from)?;
-        let store = Self { database };
+        let store = Self { database, first_unpruned_epoch: Cell::default() };
         match store.initialize_tables(fingerprint)? {
             (FORMAT, stored) if stored == fingerprint => {}
             (FORMAT, stored) => {
@@ -186,11 +189,25 @@ impl EntryStore {
         })
     }
 
-    pub fn remove_entries_before(&self, epoch: Epoch) -> Result<(), redb::Error> {
+    pub fn remove_entries_before(
+        &self,
+        epoch: Epoch,
+        keeps_checkpoints: bool,
+    ) -> Result<(), LedgerError> {
+        let first_epoch = self.first_unpruned_epoch.get();
+        if self.read_entries(first_epoch, 1, 0)?.pop().is_none_or(|it| it.epoch >= epoch) {
+            return Ok(());
+        }
+        let is_kept = |_, record: &[u8]| {
+            keeps_checkpoints
+                && decode_value::<Entry>(record).is_ok_and(|entry| entry.checkpoint.is_some())
+        };
         self.commit_changes(|transaction| {
-            transaction.open_table(ENTRIES)?.retain_in(..epoch.0, |_, _| false)?;
+            transaction.open_table(ENTRIES)?.retain_in(first_epoch.0..epoch.0, is_kept)?;
             Ok(transaction.open_table(BODY_HASHES)?.retain_in(..epoch.0, |_, _| false)?)
-        })
+        })?;
+        self.first_unpruned_epoch.set(if keeps_checkpoints { epoch } else { Epoch(0) });
+        Ok(())
     }
 
     fn commit_changes(

@@ -250,7 +250,7 @@ impl Follower {
     /// Decides whether a batch that starts with the epoch `received` may skip those before it.
     async fn choose_gap_policy(&self, received: Epoch) -> GapPolicy {
         let expected = self.ledger.get_head().next_epoch;
-        if received <= expected {
+        if received <= expected || self.ledger.get_contradiction().is_some() {
             return GapPolicy::Reject;
         }
         let stall_duration = {

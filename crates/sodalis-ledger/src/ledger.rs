@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sodalis_host::Host;
+use sodalis_host::{Host, write_durably};
 use sodalis_protocol::ledger::{ChainHead, Entry};
 use sodalis_protocol::{Epoch, GroupSet, Party};
 use tokio::sync::{Notify, watch};
@@ -20,12 +20,15 @@ use crate::compression::{decompress_body, hash_content};
 use crate::entries::EntryStore;
 use crate::restore_state::RestoreState;
 use crate::size_limit::RetentionPolicy;
-use crate::versions::{SharedHistory, extend_history};
+use crate::versions::{CONTRADICTION_FILE, SharedHistory, extend_history};
 use crate::{BodyId, LedgerError};
 
 /// The encoded size at which [`Ledger::read_entries`] ends a batch.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const RETENTION_INTERVAL: Duration = Duration::from_secs(60);
+/// A body that no peer has is read this often after an error, with delays of 5 s in total.
+const MAX_READ_RETRY_COUNT: u32 = 5;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(500);
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A write that lasts longer counts as failed until it ends.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -204,10 +207,17 @@ impl Ledger {
     pub async fn wait_for_stored_body(&self, id: BodyId) -> Option<Bytes> {
         let _registration = self.storage.bodies.register_reader(id);
         let mut index = self.storage.bodies.index.subscribe();
+        let mut retry_count = 0;
         loop {
             let settled = index.wait_for(|index| index.is_available(id) || index.is_expired(id));
-            if !settled.await.ok()?.is_available(id) {
-                return None;
+            let (is_available, is_unreadable) =
+                settled.await.map(|it| (it.is_available(id), it.unreadable.contains(&id))).ok()?;
+            if !is_available {
+                if !is_unreadable || retry_count == MAX_READ_RETRY_COUNT {
+                    return None;
+                }
+                tokio::time::sleep(READ_RETRY_DELAY * retry_count).await;
+                retry_count += 1;
             }
             if let Some(body) = self.read_body(id).await {
                 return Some(body);
@@ -523,7 +533,13 @@ impl Storage {
     /// Writes whatever is in memory only, and then clears `write_error`.
     fn save_results(&self) {
         let errors = self.write_error.subscribe();
-        let result = self.bodies.save_cached_bodies().map_err(LedgerError::from);
+        let mut result = self.bodies.save_cached_bodies();
+        let contradiction = self.contradiction.lock().clone();
+        if let Some(message) = contradiction {
+            let disk = self.host.get_disk();
+            result = result.and(write_durably(&*disk, CONTRADICTION_FILE, &[message.as_bytes()]));
+        }
+        let result = result.map_err(LedgerError::from);
         if self.record_failure(result.and(self.save_entries())).is_ok()
             // Another job may have failed meanwhile.
             && errors.has_changed().is_ok_and(|has_changed| !has_changed)
@@ -589,6 +605,7 @@ impl Storage {
         if let Some(first) = entries.first()
             && first.epoch > head.next_epoch
             && gap_policy == GapPolicy::Allow
+            && self.contradiction.lock().is_none()
         {
             head = ChainHead { next_epoch: first.epoch, hash: first.previous_hash };
         }
@@ -627,6 +644,7 @@ impl Storage {
         );
         if self.contradiction.lock().replace(message.clone()).is_none() {
             tracing::error!("ALARM: {message}");
+            self.save_request.notify_one();
         }
     }
 
@@ -686,6 +704,7 @@ impl Storage {
     }
 
     fn remove_expired(&self) -> Result<(), LedgerError> {
+        self.bodies.retry_unreadable_files();
         let index = self.bodies.index.borrow();
         self.retention_policy.lock().apply_size_limit(index.list_sizes());
         drop(index);
@@ -705,11 +724,8 @@ impl Storage {
         self.use_store(|store| {
             // Opening the database has added the references of all its entries.
             let first_epoch = remove_references();
-            let oldest = store.read_entries(Epoch(0), 1, 0)?.pop();
-            if oldest.is_some_and(|entry| entry.epoch < first_epoch) {
-                store.remove_entries_before(first_epoch)?;
-            }
-            Ok(())
+            let keeps_checkpoints = self.retention_policy.lock().keeps_checkpoints;
+            store.remove_entries_before(first_epoch, keeps_checkpoints)
         })?;
         Ok(collection?)
     }

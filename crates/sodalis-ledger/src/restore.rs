@@ -3,7 +3,7 @@
 //! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
 //! more than every node uploads the difference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
@@ -76,7 +76,29 @@ impl Rpc for GetOmissions {
     type Response = Option<Omissions>;
 }
 
+/// Returns the server's [`Ledger::list_gateway_epochs`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListGateways;
+
+impl Rpc for ListGateways {
+    const METHOD: &'static str = "ledger.list_gateways.v1";
+    const ACCESS: Access = Access::OwnParty;
+    type Response = BTreeMap<Name, Epoch>;
+}
+
 impl Ledger {
+    /// Returns the members whose gateways poll this node or one of `peers`, which are of its group.
+    pub async fn query_polling_members(&self, client: &Client, peers: &[Peer]) -> BTreeSet<Name> {
+        let query_peer = |peer| client.call_rpc(peer, &ListGateways, ENTRY_RESPONSE_TIMEOUT);
+        let answers = join_all(peers.iter().map(query_peer)).await.into_iter().flatten();
+        answers.chain([self.list_gateway_epochs()]).flat_map(BTreeMap::into_keys).collect()
+    }
+
+    /// Returns whether any retained entry is of a published epoch.
+    pub fn has_published_entry(&self) -> bool {
+        self.storage.bodies.index.borrow().has_references()
+    }
+
     pub(crate) fn set_group_level(&self, group: GroupId, is_level: Option<bool>) {
         (self.restore.level_groups)
             .send_if_modified(|groups| std::mem::replace(&mut groups[group], is_level) != is_level);

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use crate::bodies::BodyIndex;
 use crate::compression::read_content_length;
+use crate::restore::ListGateways;
 use crate::{BodyId, Ledger};
 
 pub(crate) const MAX_ENTRY_COUNT: usize = 256;
@@ -138,8 +139,13 @@ type Reply<T> = Result<(T, Vec<Bytes>), CallError>;
 
 impl Ledger {
     /// Serves [`GetEntries`], [`GetBody`], [`PollBody`], [`StoreBody`], `GetInventory`,
-    /// `GetOmissions` and `RestoreResults`.
+    /// `GetOmissions`, `ListGateways` and `RestoreResults`. For its peers' sake, the ledger then
+    /// never deletes the entry of a checkpoint.
     pub fn add_routes(&self, router: &mut Router) {
+        self.storage.retention_policy.lock().keeps_checkpoints = true;
+        router.add_route(self, async |ledger: Ledger, _, ListGateways| {
+            Ok(ledger.list_gateway_epochs())
+        });
         router.add_route_with_attachments(self, |ledger, caller, request, bodies| {
             ledger.receive_results(caller.party, request, bodies)
         });

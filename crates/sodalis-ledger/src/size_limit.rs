@@ -51,6 +51,9 @@ pub struct RetentionStatus {
 /// Decides which epochs a ledger keeps.
 pub(crate) struct RetentionPolicy {
     pub retention: Duration,
+    /// Whether the entries of checkpoints stay for ever, without their bodies. A peer whose results
+    /// one has contradicted learns that only from the entry that follows its own last one.
+    pub keeps_checkpoints: bool,
     size_limit: Option<SizeLimit>,
     /// The size limit deletes no younger result.
     min_retention: Duration,
@@ -65,6 +68,7 @@ impl RetentionPolicy {
     pub fn new(epoch_seconds: u64) -> Self {
         Self {
             retention: Duration::MAX,
+            keeps_checkpoints: false,
             size_limit: None,
             min_retention: MIN_RETENTION,
             first_fitting_epoch: Epoch(0),

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use sodalis_host::{Host, ignore_not_found, parse_file, watch_files, write_durably};
+use sodalis_host::{Disk, Host, ignore_not_found, parse_file, watch_files, write_durably};
 use sodalis_net::{Client, Router};
 use sodalis_protocol::Consortium;
 use sodalis_protocol::config::ConfigurationError;
@@ -27,6 +27,9 @@ pub use self::service::poll_versions;
 
 /// The history in a data directory.
 pub const STORED_CONSORTIUM_FILE: &str = "consortium.toml";
+/// Exists once the groups have contradicted the ledger, which may have recorded versions that they lack.
+pub(crate) const CONTRADICTION_FILE: &str = "contradiction.txt";
+const CONTRADICTED_CONSORTIUM_FILE: &str = "consortium.contradicted.toml";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The history that the parts of a process share. It changes only through [`extend_history`].
@@ -65,6 +68,7 @@ impl VersionStore {
     /// Opens the stored history, and adds the recorded versions of `installed`. On the first start, the
     /// history is `installed`.
     pub fn open_on_host(host: Arc<dyn Host>, installed: Consortium) -> anyhow::Result<Self> {
+        discard_contradicted_history(&*host.get_disk())?;
         let bytes = ignore_not_found(host.get_disk().read_file(STORED_CONSORTIUM_FILE))?;
         let stored = bytes.and_then(|bytes| {
             (String::from_utf8_lossy(&bytes).parse::<Consortium>())
@@ -148,6 +152,20 @@ impl VersionStore {
             }
         }
     }
+}
+
+/// Sets the stored history aside if its contradicted ledger has been moved away. The process then takes
+/// the versions from the groups, as with an empty data directory.
+fn discard_contradicted_history(disk: &dyn Disk) -> std::io::Result<()> {
+    let names = disk.list_directory("")?;
+    let has_file = |name: &str| names.iter().any(|other| other == name);
+    if has_file(CONTRADICTION_FILE) && !has_file("ledger") {
+        tracing::warn!("moving {STORED_CONSORTIUM_FILE} to {CONTRADICTED_CONSORTIUM_FILE}");
+        ignore_not_found(disk.rename_file(STORED_CONSORTIUM_FILE, CONTRADICTED_CONSORTIUM_FILE))?;
+        disk.sync_path("")?;
+        disk.remove_file(CONTRADICTION_FILE)?;
+    }
+    Ok(())
 }
 
 /// Returns the newest version of `history`.

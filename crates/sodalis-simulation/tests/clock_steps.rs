@@ -188,8 +188,9 @@ fn gateway_that_is_down_at_the_correction_resends_no_submission_of_the_false_tim
     });
 }
 
+/// One gateway may lack the same results as the groups' disks.
 #[test]
-fn two_groups_and_one_gateway_fail_the_epochs_of_an_outage() {
+fn two_groups_fail_the_epochs_of_an_outage_once_five_gateways_run() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
         cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
@@ -198,10 +199,12 @@ fn two_groups_and_one_gateway_fail_the_epochs_of_an_outage() {
         restart_two_groups(&cluster);
         restart_machines(&cluster.gateways[..1]);
         let epoch = cluster.get_current_epoch();
-        sleep(Duration::from_secs(40)).await;
-        let last_epoch = cluster.list_results(&cluster.gateways[0]).pop().map(|it| it.epoch);
+        let get_last_epoch = || cluster.list_results(&cluster.gateways[0]).pop().map(|it| it.epoch);
+        sleep(Duration::from_secs(20)).await;
+        assert!(get_last_epoch() <= Some(TestConsortium::FIRST_EPOCH + 1));
         restart_machines(&cluster.gateways[1..]);
-        cluster.wait_for_result(epoch).await;
+        sleep(Duration::from_secs(20)).await;
+        let last_epoch = get_last_epoch();
         assert!(last_epoch >= Some(epoch), "the outage has no results: last_epoch={last_epoch:?}");
     });
 }

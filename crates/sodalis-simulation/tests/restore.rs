@@ -558,9 +558,8 @@ fn consortium_with_old_disks_rejoins_the_chain_of_its_gateways() {
     check_rollback(&GroupSet::THREE, Duration::from_millis(700));
 }
 
-/// A known issue: the groups see exactly what they see after a power loss of every machine.
+/// The groups see exactly what they see after a power loss of every machine.
 #[test]
-#[should_panic(expected = "the groups signed an epoch again")]
 fn consortium_with_old_disks_changes_no_result_while_its_gateways_are_down() {
     run_simulation(0, async |world| {
         let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
@@ -579,5 +578,30 @@ fn consortium_with_old_disks_changes_no_result_while_its_gateways_are_down() {
         sleep(Duration::from_secs(40)).await;
         let results = cluster.list_results(&cluster.gateways[0]);
         assert!(results.len() > expected.len(), "the groups signed an epoch again");
+    });
+}
+
+/// A known issue: five gateways confirm the old ledger, and nothing tells of the sixth's results.
+#[test]
+#[should_panic(expected = "the groups signed an epoch again")]
+fn consortium_with_old_disks_at_five_gateways_too_changes_no_result() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        let machines = [&list_nodes(&cluster, &GroupSet::THREE), &cluster.gateways[1..]].concat();
+        let snapshots =
+            Vec::from_iter(machines.iter().map(|it| it.file_system.lock().take_backup()));
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        world.list_machines().iter().for_each(|machine| machine.cut_power());
+        for (machine, snapshot) in machines.iter().zip(snapshots) {
+            *machine.file_system.lock() = snapshot;
+            machine.start_process();
+        }
+        sleep(Duration::from_secs(60)).await;
+        let ledger = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_ledger().clone();
+        let entry = ledger.read_entry(FIRST_EPOCH + 3).await.unwrap();
+        let is_unchanged = entry.is_none_or(|it| it.outcome.get_status() == Status::Published);
+        assert!(is_unchanged, "the groups signed an epoch again");
     });
 }

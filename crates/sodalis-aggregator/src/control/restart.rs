@@ -1,19 +1,28 @@
 //! What a leader does after a majority of its voters has started: it bounds the
 //! [fence](sodalis_protocol::restart), and fetches the final entries that the group may have forgotten.
 
-use std::future::pending;
+use std::collections::BTreeSet;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::epoch::{GroupState, Record};
+use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::restart::{Fence, MAX_CONFIRMED_SKEW_MILLIS, confirm_time};
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::ledger_sync::list_other_nodes;
 use crate::context::NodeContext;
+
+/// A gateway that connects later may not finish its upload within the first wait for the ledger.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
+const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the record that bounds the fence of `state`, once the time is confirmed. `consortium_millis` is
 /// the planner's time. `leadership_duration` is the time since this node has led the current
@@ -91,11 +100,76 @@ pub async fn collect_final_entries(
     loop {
         let fence = wait_for_bounded_fence(&context).await;
         let list_peers = || list_other_nodes(&context);
-        let collection = context.ledger.wait_until_current(&context.client, list_peers);
+        let wait_until_current = || context.ledger.wait_until_current(&context.client, list_peers);
+        let collection = async {
+            let (has_witnesses, ()) = tokio::join!(biased;
+                timeout(WITNESS_TIMEOUT, wait_for_witnesses(&context)),
+                wait_until_current(),
+            );
+            if has_witnesses.is_err() {
+                tracing::warn!(
+                    "several groups have restarted, so the epochs before that stay open until \
+                     min_contributors gateways are connected"
+                );
+                wait_for_witnesses(&context).await;
+                wait_until_current().await;
+            }
+        };
         run_until_next_restart(&context, fence, collection, || {
             _ = collected_fence.send_replace(fence)
         })
         .await;
+    }
+}
+
+/// Waits for running processes that would have the results which this group's disks may lack.
+async fn wait_for_witnesses(context: &NodeContext) {
+    // A consortium that has published nothing must start without gateways.
+    if context.ledger.has_published_entry() {
+        tokio::select! {
+            biased;
+            () = wait_for_unfenced_groups(context) => {}
+            () = wait_for_gateways(context) => {}
+        }
+    }
+}
+
+/// With all but two groups unfenced, every set of signers has at least one of them.
+async fn wait_for_unfenced_groups(context: &NodeContext) {
+    let wait_for_group = async |group| {
+        loop {
+            let query_voter = async |peer| {
+                let status = context.client.call_rpc(&peer, &GetGroupStatus, WITNESS_TIMEOUT).await;
+                status.is_ok_and(|status| !status.is_fenced)
+            };
+            let answers = FuturesUnordered::from_iter(
+                context.list_voters(group).into_iter().map(query_voter),
+            );
+            if answers.any(ready).await {
+                return;
+            }
+            sleep(WITNESS_POLL_INTERVAL).await;
+        }
+    };
+    let groups = context.list_other_groups();
+    let waits = FuturesUnordered::from_iter(groups.into_iter().map(wait_for_group));
+    waits.take(groups.len().saturating_sub(1)).count().await;
+}
+
+/// No epoch is published with fewer gateways, so the wait delays only failed and withheld ones.
+async fn wait_for_gateways(context: &NodeContext) {
+    let NodeContext { ledger, client, .. } = context;
+    let mut members = BTreeSet::new();
+    loop {
+        let mut peers = context.list_live_peers(context.group);
+        peers.retain(|peer| peer.address != context.address);
+        members.append(&mut ledger.query_polling_members(client, &peers).await);
+        let consortium = context.get_consortium();
+        let configuration = consortium.get_configuration(ledger.get_head().next_epoch);
+        if members.len() >= configuration.min_contributors {
+            return;
+        }
+        sleep(WITNESS_POLL_INTERVAL).await;
     }
 }
 

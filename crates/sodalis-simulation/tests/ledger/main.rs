@@ -1,5 +1,6 @@
 //! The ledger's store and follower, on simulated disks and networks.
 
+mod contradictions;
 mod follower;
 mod refill;
 mod store;

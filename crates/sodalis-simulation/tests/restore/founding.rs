@@ -72,3 +72,21 @@ fn empty_groups_change_no_result_while_the_gateways_are_down() {
         });
     }
 }
+
+/// A known issue: the groups see exactly what they see in a new consortium.
+#[test]
+#[should_panic(expected = "the groups signed an epoch again")]
+fn groups_that_are_founded_again_change_no_result_while_the_gateways_are_down() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH + 2).await;
+        cluster.gateways.iter().for_each(|gateway| gateway.cut_power());
+        restart_with_empty_disks(&cluster).await;
+        for &group in &cluster.groups[..] {
+            let _ = cluster.call_as_operator(group, FoundGroup).await;
+        }
+        sleep(Duration::from_secs(30)).await;
+        let head = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_ledger().get_head();
+        assert!(head.next_epoch == FIRST_EPOCH, "the groups signed an epoch again");
+    });
+}
