@@ -102,6 +102,8 @@ pub fn visit_sources<F: AddressFamily>(
             estimate_mean(block, shift, size) + dropped_count / size as f32
         });
         let block_means = Means { host, source };
+        // The records were dropped where the remaining hosts are, which may be a small part of the block.
+        let dropped_per_host = dropped_count / split_by_prefix(block, 0).count() as f32;
         let mut cached = (block_means, compute_floors::<F>(block_means, draw_size));
         for zone in split_by_prefix(block, source_shift + RANGE_BITS) {
             let mut zone_means = block_means;
@@ -118,7 +120,12 @@ pub fn visit_sources<F: AddressFamily>(
                 let mut means = zone_means;
                 if rows.len() >= MIN_HOST_COUNT && !has_even_flows(rows) {
                     let size = measure_range(rows, 0).max(MIN_RANGE_SIZE);
-                    means.host = means.host.max(estimate_mean(rows, 0, size));
+                    let host_count = split_by_prefix(rows, 0).count();
+                    let dropped_mean = match host_count {
+                        MIN_HOST_COUNT.. => dropped_per_host * host_count as f32 / size as f32,
+                        _ => 0.0,
+                    };
+                    means.host = means.host.max(estimate_mean(rows, 0, size) + dropped_mean);
                 }
                 if cached.0 != means {
                     cached = (means, compute_floors::<F>(means, draw_size));

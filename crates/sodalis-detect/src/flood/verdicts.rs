@@ -173,6 +173,8 @@ impl<F: AddressFamily> Case<'_, F> {
                 is_known_peer && sender.growth <= MIN_AMBIGUOUS_GROWTH
             }
             Purpose::Control => is_known_peer,
+            // A poller walks through an agent's tables, and an attacker repeats the request with the longest answer.
+            Purpose::Amplified if rows[0].vector == Vector::Snmp => has_mixed_lengths,
             _ if matches!(rows[0].vector, Vector::SynAck | Vector::TcpReply) => {
                 is_known_peer || contacts.contains_contact(hash_server(rows[0].get_host()))
             }

@@ -3,6 +3,7 @@
 mod flood_targets;
 mod forgotten_evidence;
 mod misread_records;
+mod open_bugs;
 mod spoofed_shapes;
 
 use std::net::{IpAddr, Ipv4Addr};

@@ -654,6 +654,9 @@ impl<F: AddressFamily> UsedSpace<F> {
             let host_count = self.first_syns.len() + self.candidates.len();
             self.first_syns.clear();
             self.connections.clear_tables();
+            if min_count == 2 {
+                self.remove_spoofed_hosts(window);
+            }
             self.candidates.retain(|_, candidate| candidate.attempts.len() >= min_count);
             self.overflow_count += host_count - self.candidates.len();
             self.samples.retain(|(host, _), _| self.candidates.contains_key(host));
@@ -664,6 +667,16 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.first_syns.shrink_to(4 * self.first_syns.len());
         self.rebuild_filter();
         idle_logins.into_iter().for_each(|login| self.add_login_attempt(login, rules));
+    }
+
+    /// Forgets all hosts that do not stand out from their range. If only the lighter ones went, the others would.
+    fn remove_spoofed_hosts(&mut self, window: TrailingWindow) {
+        let heavy = self.candidates.iter().filter(|(_, it)| it.attempts.len() > 1);
+        let mut hosts = Vec::from_iter(heavy.map(|(&host, _)| host));
+        hosts.sort_unstable();
+        let mut floors = RangeFloors::new(|host| self.count_attempts(host, window));
+        hosts.retain(|&host| floors.find_depth::<F>(host) < Depth::Host);
+        hosts.iter().for_each(|host| _ = self.candidates.remove(host));
     }
 
     /// Returns a copy of the clients and of the hosts with several attempts, without the open epoch's queue.

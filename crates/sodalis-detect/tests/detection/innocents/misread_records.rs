@@ -73,3 +73,24 @@ fn single_packet_is_read_from_the_packet_count() {
         }
     }
 }
+
+#[test]
+fn snmp_answers_of_varying_length_are_no_reflection() {
+    let count_listed_agents = |length_step: u64| {
+        let answers = (0..=255).flat_map(|agent: u8| {
+            let (source, poller) = ([45, agent, 0, 7].into(), parse_address("198.18.1.1"));
+            (0..4).map(move |index| {
+                create_udp(
+                    source,
+                    poller,
+                    (161, 40_000),
+                    1,
+                    700 + u64::from(agent) + length_step * index,
+                )
+            })
+        });
+        list_hosts(&run_records(&mut create_idle_member(), answers)).len()
+    };
+    // The counters in the answers to one forged request change their length by a few bytes.
+    assert_eq!([0, 3, 100].map(count_listed_agents), [256, 256, 0]);
+}

@@ -50,9 +50,19 @@ fn list_released_prefixes(
     epoch_count: u32,
     draw_epoch: impl Fn(&mut SeededRng) -> Vec<FlowRecord>,
 ) -> BTreeSet<Prefix> {
+    list_released_at_limit(1024, epoch_count, draw_epoch)
+}
+
+fn list_released_at_limit(
+    family_limit_mib: u32,
+    epoch_count: u32,
+    draw_epoch: impl Fn(&mut SeededRng) -> Vec<FlowRecord>,
+) -> BTreeSet<Prefix> {
     let mut vote_counts = BTreeMap::<_, u32>::new();
     for seed in 0..3 {
-        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(seed));
+        let (mut member, mut rng) =
+            (Member::with_memory_limit(family_limit_mib), SeededRng::seed_from_u64(seed));
+        run_idle_epochs(&mut member, 4);
         for epoch_index in 0..epoch_count {
             for prefix in list_votes(&run_records(&mut member, draw_epoch(&mut rng))) {
                 *vote_counts.entry((prefix, epoch_index)).or_default() += 1;
@@ -193,4 +203,31 @@ fn scanners_that_fill_a_range_like_random_addresses_get_only_a_vote_for_their_so
         assert_eq!(list_sources(&report), ["45.16.7.0/24"]);
         assert_eq!(list_hosts(&report).len(), expected_count);
     }
+}
+
+#[test]
+fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
+    let mut failures = Vec::new();
+    for (name, create_packet) in FIXED_PORT_FLOODS[..2].iter().chain(&SCAN_LIKE_FLOODS) {
+        for (range, packet_count) in
+            [("45.16.0.0/24", 12_000), ("45.16.0.0/21", 8000), ("45.16.0.0/18", 30_000)]
+        {
+            let draw_epoch = |rng: &mut SeededRng| {
+                let draw_packet = |_| FlowRecord {
+                    sampling_interval: NonZeroU32::new(if name.contains("random") {
+                        1
+                    } else {
+                        100
+                    }),
+                    ..create_packet(draw_address(parse_prefix(range), rng), rng)
+                };
+                (0..packet_count).map(draw_packet).collect()
+            };
+            let released = list_released_at_limit(4, 16, draw_epoch);
+            if count_hosts(&released) > 0 {
+                failures.push((*name, range, count_hosts(&released)));
+            }
+        }
+    }
+    assert_eq!(failures, []);
 }

@@ -1,0 +1,63 @@
+//! Innocent sources that still get votes. The README's known issues list each of them.
+
+use std::net::IpAddr;
+use std::num::NonZeroU32;
+
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::Vector;
+
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+const INNOCENT: &str = "46.0.0.7";
+
+#[track_caller]
+fn assert_no_innocent_vote(member: &mut Member, records: impl IntoIterator<Item = FlowRecord>) {
+    let hosts = list_hosts(&run_records(member, records));
+    assert!(!hosts.iter().any(|host| host == INNOCENT), "an innocent source has a vote");
+}
+
+fn list_addresses(get_address: fn(IpAddr, u8) -> IpAddr) -> impl Iterator<Item = (IpAddr, IpAddr)> {
+    let source = parse_address(INNOCENT);
+    (0..20).map(move |index| (source, get_address(source, index)))
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn server_that_starts_during_a_flood_of_its_client_is_spared() {
+    let flood = create_senders(Vector::Dns, 45, 1, 300_000);
+    let server = create_senders(Vector::Dns, 46, 1, 1000);
+    assert_no_innocent_vote(&mut create_idle_member(), [flood, server].concat());
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn address_that_is_forged_on_purpose_is_spared() {
+    let probes = list_addresses(get_unused_address).map(|(from, to)| create_syn(from, to, 23));
+    assert_no_innocent_vote(&mut create_idle_member(), probes);
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn victim_on_an_unknown_udp_port_is_spared() {
+    let answers = list_addresses(get_unused_address)
+        .map(|(from, to)| create_udp(from, to, (30_120, 27_005), 1, 120));
+    assert_no_innocent_vote(&mut create_idle_member(), answers);
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn client_whose_servers_fail_or_whose_other_records_are_lost_is_spared() {
+    let syns = list_addresses(|source, index| get_used_address(source, 1, index))
+        .map(|(from, to)| create_syn(from, to, 443));
+    assert_no_innocent_vote(&mut create_idle_member(), syns);
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn steady_server_is_spared_when_its_router_stops_sampling_but_states_the_interval() {
+    let (mut member, servers) = (create_member(), create_senders(Vector::Dns, 46, 10, 100));
+    (0..60).for_each(|_| _ = run_records(&mut member, servers.clone()));
+    assert_eq!(servers[0].sampling_interval, NonZeroU32::new(1000));
+    assert_no_innocent_vote(&mut member, create_senders(Vector::Dns, 46, 10, 1000 * 100));
+}
