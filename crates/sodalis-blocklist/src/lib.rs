@@ -21,8 +21,8 @@ pub use allowlist::{
 pub use enrichment::{Asn, Country, Enrichment, EnrichmentSettings, Origin};
 pub use evidence::{Action, Evidence};
 pub use formats::crowdsec::{
-    BouncerKind, DELETION_RETENTION_SECONDS, Decision, DecisionFilter, DecisionLog, Delivery,
-    MAX_LAPSED_BAN_COUNT, Poll, SentBan,
+    BouncerKind, DELETION_RETENTION_SECONDS, Decision, DecisionFilter, DecisionLog, DecisionPage,
+    Delivery, MAX_LAPSED_BAN_COUNT, Poll, SentBan,
 };
 pub use formats::misp::{MispDeletion, MispEvent};
 pub use formats::nftables::NftablesDifferences;

@@ -31,9 +31,12 @@ pub struct BlocklistEntry {
     /// `None` without an `[enrichment]` table.
     #[serde(flatten, deserialize_with = "Origin::deserialize_interned")]
     pub origin: Option<&'static Origin>,
-    /// When another field last changed, in Unix seconds.
+    /// When another field or `enforce` last changed, in Unix seconds.
     #[serde(skip)]
     pub modified_second: u32,
+    /// The close of `last_epoch`, in Unix seconds.
+    #[serde(skip)]
+    pub last_seen_second: u32,
 }
 
 impl BlocklistEntry {
@@ -80,7 +83,7 @@ pub struct BlocklistSummary {
     /// Whether the entries have an `origin`.
     #[serde(skip)]
     pub has_origins: bool,
-    /// When the entries or `omitted_count` last changed, in Unix seconds.
+    /// When the entries, `enforce` or `omitted_count` last changed, in Unix seconds.
     #[serde(skip)]
     pub modified_second: Option<u32>,
 }
@@ -146,6 +149,7 @@ impl Blocklist {
                     reflector: action == Action::RateLimit,
                     origin: None,
                     modified_second: 0,
+                    last_seen_second: get_close_and_expiry(last_epoch).0.as_second() as u32,
                 }
             };
         let mut entries: Vec<BlocklistEntry> =
@@ -191,12 +195,15 @@ impl Blocklist {
     pub fn date_modifications(&mut self, previous: &Self, now: Timestamp) {
         let previous_second = previous.summary.modified_second;
         let second = (now.as_second() as u32).max(previous_second.map_or(0, |second| second + 1));
-        let mut is_modified = self.summary.omitted_count != previous.summary.omitted_count;
+        // `enforce` decides the `to_ids` of each MISP attribute.
+        let has_same_mode = self.summary.enforce == previous.summary.enforce;
+        let mut is_modified =
+            !has_same_mode || self.summary.omitted_count != previous.summary.omitted_count;
         for pair in
             join_sorted(&previous.entries, &mut self.entries, |old| old.prefix, |new| new.prefix)
         {
             match pair {
-                (Some(old), Some(new)) if old.has_same_content(new) => {
+                (Some(old), Some(new)) if has_same_mode && old.has_same_content(new) => {
                     new.modified_second = old.modified_second;
                 }
                 (_, Some(new)) => (new.modified_second, is_modified) = (second, true),

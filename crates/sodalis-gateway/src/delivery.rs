@@ -334,7 +334,12 @@ impl Gateway {
         update: impl FnOnce(&Outbox) -> io::Result<()> + Send + 'static,
     ) {
         let outbox = self.outbox.clone();
-        if let Err(error) = self.host.run_blocking(move || update(&outbox)).await {
+        let permit = outbox.job_permits.clone().acquire_owned().await;
+        let run_update = move || {
+            let _permit = permit;
+            update(&outbox)
+        };
+        if let Err(error) = self.host.run_blocking(run_update).await {
             tracing::error!(epoch = epoch.0, %error, "cannot update the outbox");
             self.metrics.outbox_errors.inc();
             *self.outbox_error.lock() = Some((self.get_current_epoch(), error.to_string()));

@@ -28,12 +28,15 @@ use sodalis_protocol::submission::{SubmissionHeader, compute_share_context};
 use sodalis_protocol::{Consortium, Epoch, Signed, Statement};
 use sodalis_sketch::{ShardDescriptor, ShardPosition, SplitShard};
 use sodalis_submitter::{Submission, SubmissionRecord, Violation};
+use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
 const OUTBOX_DIRECTORY: &str = "outbox-v1";
 const ARCHIVE_DIRECTORY: &str = "submissions-v1";
 const ALARM_DIRECTORY: &str = "alarms-v1";
 const FIRST_EPOCH_PATH: &str = "first-epoch-v1.json";
+/// Each epoch starts several jobs, and a disk that hangs must not give each of them a thread.
+const MAX_JOB_COUNT: usize = 8;
 const FORMAT_TAG: &[u8] = b"sodalis outbox 3\n";
 
 /// The evidence of a [`Violation`], which anyone with `consortium.toml` can verify.
@@ -106,6 +109,8 @@ pub(super) struct Outbox {
     failed_changes: Arc<Mutex<FailedChanges>>,
     /// Keeps a retry from overwriting a newer record. It is taken before `failed_changes`.
     record_lock: Arc<Mutex<()>>,
+    /// A job that changes files holds a permit until it ends, also if its caller is cancelled.
+    pub job_permits: Arc<Semaphore>,
 }
 
 impl Outbox {
@@ -125,6 +130,7 @@ impl Outbox {
             damaged_files,
             failed_changes: Arc::default(),
             record_lock: Arc::default(),
+            job_permits: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
         })
     }
 

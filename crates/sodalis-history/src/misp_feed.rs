@@ -2,9 +2,12 @@
 
 use anyhow::Result;
 use ipnet::IpNet;
-use sodalis_blocklist::{Blocklist, MispDeletion, join_sorted};
+use jiff::{SignedDuration, Timestamp};
+use sodalis_blocklist::{Blocklist, BlocklistSettings, MispDeletion, join_sorted};
 
 use crate::Store;
+use crate::addresses::widen_to_source;
+use crate::events::Tracker;
 use crate::tables::{read_sequence, write_sequence};
 
 const SEQUENCE_NAME: &str = "misp attributes";
@@ -17,15 +20,47 @@ const MAX_DELETION_COUNT: usize = 200_000;
 type Row = (IpNet, Option<u32>);
 
 impl Store {
+    /// After a loss of the store, the feed may have served any host of a recent result. This records
+    /// them as served, so that [`Self::record_misp_feed`] deletes those that are no longer listed.
+    pub fn recover_misp_feed(&self, settings: &BlocklistSettings, now: Timestamp) -> Result<()> {
+        let start_time = now - SignedDuration::from_secs(DELETION_RETENTION_SECONDS.into());
+        let recovered_rows = self.database.read_snapshot(|snapshot| {
+            if !Tracker::has_loss_since(snapshot, start_time)? {
+                return Ok(None);
+            }
+            let mut releases =
+                self.addresses.list_recent_releases(snapshot, start_time, MAX_DELETION_COUNT)?;
+            releases.retain(|it| settings.include_prefixes || widen_to_source(it.0) != it.0);
+            releases.sort_unstable_by_key(|&(prefix, second)| (prefix, -second));
+            releases.dedup_by_key(|release| release.0);
+            let stored: Vec<Row> = read_sequence(snapshot, SEQUENCE_NAME)?;
+            let pairs = join_sorted(&stored, releases, |row| row.0, |release| release.0);
+            let rows = Vec::from_iter(pairs.filter_map(|pair| match pair {
+                (Some(&row @ (_, Some(deletion))), Some((_, second)))
+                    if second < deletion.into() =>
+                {
+                    Some(row)
+                }
+                (_, Some((prefix, _))) => Some((prefix, None)),
+                (row, None) => row.copied(),
+            }));
+            Ok((rows != stored).then_some(rows))
+        })?;
+        recovered_rows.map_or(Ok(()), |rows| self.write_misp_rows(&rows))
+    }
+
+    fn write_misp_rows(&self, rows: &[Row]) -> Result<()> {
+        (self.database)
+            .commit_change(|transaction| write_sequence(transaction, SEQUENCE_NAME, rows.iter()))
+    }
+
     /// Records that the feed serves `blocklist`, and returns the attributes that it must delete.
     pub fn record_misp_feed(&self, blocklist: &Blocklist) -> Result<Vec<MispDeletion>> {
         let stored =
             self.database.read_snapshot(|snapshot| read_sequence(snapshot, SEQUENCE_NAME))?;
         let rows = update_rows(&stored, blocklist);
         if rows != stored {
-            (self.database).commit_change(|transaction| {
-                write_sequence(transaction, SEQUENCE_NAME, rows.iter())
-            })?;
+            self.write_misp_rows(&rows)?;
         }
         let deletions = rows.into_iter().filter_map(|(prefix, second)| Some((prefix, second?)));
         Ok(deletions.map(|(prefix, second)| MispDeletion { prefix, second }).collect())

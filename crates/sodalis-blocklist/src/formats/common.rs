@@ -24,14 +24,12 @@ pub(super) const STALE_COMMENT: &str =
 pub struct FormatContext<'a> {
     pub member: &'a Name,
     pub reflector_bytes_per_second: u32,
-    pub expiry_seconds: u64,
     pub now: Timestamp,
 }
 
 impl<'a> FormatContext<'a> {
     pub fn new(member: &'a Name, settings: &BlocklistSettings, now: Timestamp) -> Self {
-        let BlocklistSettings { reflector_bytes_per_second, expiry_seconds, .. } = *settings;
-        Self { member, reflector_bytes_per_second, expiry_seconds, now }
+        Self { member, reflector_bytes_per_second: settings.reflector_bytes_per_second, now }
     }
 }
 

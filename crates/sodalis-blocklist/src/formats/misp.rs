@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use ipnet::IpNet;
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use serde::Serialize;
 use sodalis_protocol::Digest;
 use uuid::Uuid;
@@ -123,7 +123,6 @@ impl MispEvent {
         deletions: &[MispDeletion],
         context: FormatContext,
     ) -> io::Result<()> {
-        let lifetime = SignedDuration::from_secs(context.expiry_seconds as i64);
         let create_deleted = move |&MispDeletion { prefix, second }: &_| Attribute {
             uuid: derive_uuid(&(context.member, prefix)),
             value_type: "ip-src",
@@ -147,7 +146,7 @@ impl MispEvent {
                 entry.expires
             ),
             first_seen: Some(entry.since),
-            last_seen: Some(entry.expires - lifetime),
+            last_seen: Timestamp::from_second(entry.last_seen_second.into()).ok(),
             ..create_deleted(&MispDeletion { prefix: entry.prefix, second: entry.modified_second })
         };
         let attributes = Sequence(move || {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -43,6 +44,8 @@ pub struct BlocklistService {
     pub selections: Arc<Selections>,
     allowlist: Allowlist,
     expiry_checked: Notify,
+    /// Whether the list was published without the entries before the start.
+    is_restoration_delayed: AtomicBool,
     state: Arc<Mutex<State>>,
     /// `None` until the results in the ledger have been read.
     current: watch::Sender<Option<BlocklistVersion>>,
@@ -133,6 +136,7 @@ impl BlocklistService {
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
             next_policy: watch::Sender::new(policy),
             expiry_checked: Notify::new(),
+            is_restoration_delayed: AtomicBool::new(false),
             action_gauges: add_metric(registry, "entries_by_action", "Entries by action"),
             omitted_gauge: add_metric(registry, "omitted_entries", "Entries over max_entries"),
             impact: ImpactMeter::register_metrics(registry),
@@ -305,6 +309,23 @@ impl BlocklistService {
         let mut state = self.lock_state().await;
         self.restore_into(&mut state.listings, entries);
         state.restored_prefixes = Some(entries.iter().map(|entry| entry.prefix).collect());
+    }
+
+    pub fn delay_restoration(&self) {
+        self.is_restoration_delayed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_restoration_delayed(&self) -> bool {
+        self.is_restoration_delayed.load(Ordering::Relaxed)
+    }
+
+    /// Takes the entries before the start after [`Self::delay_restoration`], and publishes a new
+    /// version. They win no ties, because the outputs have the current entries by now.
+    pub async fn complete_restoration(&self, entries: &[StoredEntry]) {
+        let mut state = self.lock_state().await;
+        self.restore_into(&mut state.listings, entries);
+        self.is_restoration_delayed.store(false, Ordering::Relaxed);
+        self.publish_changes(state).await;
     }
 
     /// Gives `listings` the `first_epoch` of those earlier `entries` that they continue.

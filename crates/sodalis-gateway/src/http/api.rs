@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::enforcement_pool::EnforcementPool;
 use super::error::{ApiError, ApiResult};
 use super::{blocklist, bouncers, budget, documents, timeline};
 use crate::MaterializedViews;
@@ -35,6 +36,7 @@ pub(super) struct Api {
     pub snapshot_lock: Arc<tokio::sync::Mutex<()>>,
     /// Admits one read of the token file at a time, because any client can cause one.
     pub token_lock: Arc<tokio::sync::Mutex<()>>,
+    pub enforcement_pool: Arc<EnforcementPool>,
     /// Runs reloads, which must not wait behind requests for a disk that hangs.
     pub main_runtime: tokio::runtime::Handle,
 }

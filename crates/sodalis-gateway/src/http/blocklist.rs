@@ -110,12 +110,13 @@ impl Api {
         let record_feed = async {
             let (guard, store) =
                 (self.lookup_lock.clone().lock_owned().await, self.views.store.clone());
-            self.views
-                .gateway
-                .host
-                .run_blocking(move || (store.record_misp_feed(&blocklist), guard))
-                .await
-                .0
+            let (policy, now) = (self.views.blocklist.get_policy(), self.views.gateway.get_time());
+            let record = move || {
+                let _guard = guard;
+                store.recover_misp_feed(&policy.settings, now)?;
+                store.record_misp_feed(&blocklist)
+            };
+            self.views.gateway.host.run_blocking(record).await
         };
         let result = tokio::time::timeout(STORE_TIMEOUT, record_feed).await;
         let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
@@ -173,7 +174,7 @@ impl Api {
                 Ok(rendering)
             })
         };
-        self.views.gateway.host.run_blocking(render).await
+        self.enforcement_pool.run_job(render).await
     }
 }
 

@@ -9,8 +9,11 @@ use std::time::Duration;
 use axum::extract::{ConnectInfo, Query, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::response::{IntoResponse, Response};
-use sodalis_blocklist::{Blocklist, BouncerKind, DecisionFilter, DecisionLog, Delivery, Poll};
-use tokio::time::Instant;
+use sodalis_blocklist::{
+    Blocklist, BouncerKind, DecisionFilter, DecisionLog, DecisionPage, Delivery, Poll, SentBan,
+};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
 use super::api::{Api, OMITTED_HEADER};
 use super::error::{ApiError, ApiResult};
@@ -20,6 +23,8 @@ use crate::MaterializedViews;
 
 const CONTENT_TYPE: &str = "application/json";
 const READ_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Polls wait this long for the bans of earlier processes. After that, a later poll withdraws them.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// Beyond this many bouncers or connections, the half that polled longest ago is forgotten.
 const MAX_CURSOR_COUNT: usize = 1 << 15;
 const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
@@ -32,6 +37,7 @@ pub struct Bouncers {
     log: DecisionLog,
     /// The store's state when `log` was last compared with its sent bans.
     compared_state: Option<StoreState>,
+    pending_read: Option<SentBanRead>,
     failed_read_time: Option<Instant>,
     /// The list that `log` has recorded last.
     recorded_list: Weak<Blocklist>,
@@ -48,6 +54,12 @@ enum StoreState {
     CatchingUp,
     HasCurrentList,
     HasCurrentHistory,
+}
+
+struct SentBanRead {
+    state: StoreState,
+    deadline: Instant,
+    job: JoinHandle<anyhow::Result<Vec<SentBan>>>,
 }
 
 #[derive(Default)]
@@ -96,16 +108,31 @@ impl Bouncers {
         }
     }
 
-    fn record_list(&mut self, views: &MaterializedViews, blocklist: &Arc<Blocklist>) {
+    fn update_log(
+        &mut self,
+        views: &MaterializedViews,
+        blocklist: &Arc<Blocklist>,
+        sent_bans: Option<(StoreState, Vec<SentBan>)>,
+    ) {
+        let (sequence, now) = (self.log.get_sequence(), views.gateway.get_time());
         if !self.recorded_list.ptr_eq(&Arc::downgrade(blocklist)) {
-            self.log.record_changes(blocklist, views.gateway.get_time());
-            (self.recorded_list, self.responses) = (Arc::downgrade(blocklist), Default::default());
+            self.log.record_changes(blocklist, now);
+            self.recorded_list = Arc::downgrade(blocklist);
+        }
+        if let Some((state, sent_bans)) = sent_bans {
+            self.log.correct_sent_bans(sent_bans, now);
+            self.compared_state = Some(state);
+        }
+        self.log.repeat_deletions(now);
+        if self.log.get_sequence() != sequence {
+            self.responses = Default::default();
         }
     }
 
-    /// Withdraws the bans of earlier processes. That is repeated as the store catches up, because an
+    /// Returns the bans of earlier processes. That is repeated as the store catches up, because an
     /// old or new disk learns of some of those bans only from the results.
-    fn correct_sent_bans(&mut self, views: &MaterializedViews) {
+    async fn read_sent_bans(&mut self, api: &Api) -> Option<(StoreState, Vec<SentBan>)> {
+        let views = api.views.clone();
         let state = match (views.events.is_current(), *views.is_history_loaded.borrow()) {
             (false, _) => StoreState::CatchingUp,
             (true, false) => StoreState::HasCurrentList,
@@ -114,17 +141,25 @@ impl Bouncers {
         if self.compared_state >= Some(state)
             || self.failed_read_time.is_some_and(|time| time.elapsed() < READ_RETRY_DELAY)
         {
-            return;
+            return None;
         }
-        let (policy, now) = (views.blocklist.get_policy(), views.gateway.get_time());
-        match views.store.list_sent_bans(state == StoreState::CatchingUp, &policy.settings, now) {
-            Ok(sent_bans) => {
-                self.log.correct_sent_bans(sent_bans, now);
-                (self.compared_state, self.responses) = (Some(state), Default::default());
-            }
+        let list_bans = move || {
+            let (policy, now) = (views.blocklist.get_policy(), views.gateway.get_time());
+            views.store.list_sent_bans(state == StoreState::CatchingUp, &policy.settings, now)
+        };
+        let read = self.pending_read.get_or_insert_with(|| SentBanRead {
+            state,
+            deadline: Instant::now() + READ_TIMEOUT,
+            job: api.enforcement_pool.spawn_job(list_bans),
+        });
+        let result = timeout_at(read.deadline, &mut read.job).await.ok()?;
+        let state = self.pending_read.take()?.state;
+        match result.unwrap_or_else(|error| Err(error.into())) {
+            Ok(sent_bans) => Some((state, sent_bans)),
             Err(error) => {
                 tracing::error!("bouncers may keep the bans of an earlier process: {error:#}");
                 self.failed_read_time = Some(Instant::now());
+                None
             }
         }
     }
@@ -178,6 +213,8 @@ pub async fn list_decisions(
 ) -> ApiResult<Response> {
     let filter =
         DecisionFilter::from_parameters(&parameters).map_err(ApiError::from_invalid_request)?;
+    let page =
+        DecisionPage::from_parameters(&parameters).map_err(ApiError::from_invalid_request)?;
     let blocklist = match find_dry_run_list(&api) {
         Some(blocklist) => blocklist,
         None => api.wait_for_blocklist().await?,
@@ -187,12 +224,12 @@ pub async fn list_decisions(
     let (is_lookup, budget) = (filter.is_lookup(), api.budget.clone());
     let render = move || {
         Rendering::new(size_of_val(&*blocklist.entries), move |output| {
-            blocklist.write_decisions(output, &filter, now)
+            blocklist.write_decisions(output, &filter, page, now)
         })
         .charge_budget(&budget)
     };
     // A web request waits for each lookup, so that does not queue behind larger renderings.
-    let body = if is_lookup { render() } else { api.views.gateway.host.run_blocking(render).await };
+    let body = if is_lookup { render() } else { api.enforcement_pool.run_job(render).await };
     Ok((headers, body?.create_response(CONTENT_TYPE)).into_response())
 }
 
@@ -215,15 +252,15 @@ pub async fn stream_decisions(
         return Ok([(header::CONTENT_TYPE, CONTENT_TYPE)].into_response());
     }
     let mut bouncers = api.bouncers.clone().lock_owned().await;
+    let sent_bans = bouncers.read_sent_bans(&api).await;
     // The list is read under the lock, so that the log never returns to an older one.
-    let (blocklist, gateway) = (load_list().await?, api.views.gateway.clone());
+    let (blocklist, pool) = (load_list().await?, api.enforcement_pool.clone());
     let omitted_count = [(OMITTED_HEADER, blocklist.summary.omitted_count)];
     let is_startup = parameters.iter().any(|(name, value)| name == "startup" && value == "true");
     let answer_poll = move || {
-        bouncers.record_list(&api.views, &blocklist);
-        bouncers.correct_sent_bans(&api.views);
+        bouncers.update_log(&api.views, &blocklist, sent_bans);
         bouncers.answer_poll(&api, StreamRequest { client, headers, filter, is_startup })
     };
-    let body = gateway.host.run_blocking(answer_poll).await?;
+    let body = pool.run_job(answer_poll).await?;
     Ok((omitted_count, body.create_response(CONTENT_TYPE)).into_response())
 }

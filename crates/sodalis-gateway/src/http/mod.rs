@@ -11,6 +11,7 @@ mod bouncers;
 mod budget;
 mod collectors;
 mod documents;
+mod enforcement_pool;
 mod epochs;
 mod error;
 mod events;
@@ -49,8 +50,8 @@ pub use explain::{AppliedPolicy, Explanation, OwnEvidence, OwnVote, Release};
 use crate::{Gateway, MaterializedViews};
 use api::Api;
 
-/// Bounds the share of a busy core that clients can take. Two may wait for a disk that hangs: one
-/// for the allowlist, and one for the bouncers.
+/// Bounds the share of a busy core that clients can take. All may wait for a disk that hangs, so
+/// firewalls and bouncers have `enforcement_pool`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 3;
 
 impl FromRef<Api> for Arc<MaterializedViews> {
@@ -75,6 +76,7 @@ pub async fn serve_api(
     views.reloader.api_tokens.send_replace(tokens.map(Arc::new));
     let api = Api {
         views,
+        enforcement_pool: Arc::new(enforcement_pool::EnforcementPool::new()?),
         token_lock: Default::default(),
         main_runtime: tokio::runtime::Handle::current(),
         budget: Default::default(),

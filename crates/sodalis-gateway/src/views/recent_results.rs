@@ -16,6 +16,8 @@ use crate::results::{CATCH_UP_CHECK_INTERVAL, EntryCursor, ResultError};
 /// After a start, the groups have this long to answer before the stored results are served without
 /// them. It is less than the time for which a request waits for the list.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first list waits this long for the event store, which knows since when its entries are listed.
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Older results hold only slow scanners, so the list waits this long for at most this many of them.
 const OLD_RESULT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OLD_RESULT_TIMEOUT_COUNT: u32 = 5;
@@ -174,7 +176,12 @@ impl MaterializedViews {
                 && readiness > published
             {
                 published = readiness;
-                self.blocklist.restore_first_epochs(&self.read_previous_entries().await).await;
+                if !self.blocklist.is_restoration_delayed() {
+                    match timeout(STORE_TIMEOUT, self.read_previous_entries()).await {
+                        Ok(entries) => self.blocklist.restore_first_epochs(&entries).await,
+                        Err(_) => self.blocklist.delay_restoration(),
+                    }
+                }
                 self.blocklist.publish_results(published).await;
             }
             first_unlisted_epoch.send_replace(next_epoch);

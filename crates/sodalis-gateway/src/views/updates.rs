@@ -124,7 +124,9 @@ impl MaterializedViews {
                 biased;
                 version = versions.wait_for_readiness(Readiness::Loading) => {
                     end_epoch = version.epochs.end;
-                    if version.readiness == Readiness::Confirmed {
+                    if version.readiness == Readiness::Confirmed && self.blocklist.is_restoration_delayed() {
+                        self.blocklist.complete_restoration(&self.read_previous_entries().await).await;
+                    } else if version.readiness == Readiness::Confirmed {
                         let position = match &mut position {
                             Some(position) => position,
                             None => {

@@ -1,6 +1,6 @@
 //! The addresses, prefixes, masks and ranges in one line of a list.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, bail, ensure};
 use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
@@ -45,9 +45,11 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
     let text = join_ranges(text);
     let words = Vec::from_iter(text.split(is_separator).filter(|word| !word.is_empty()));
     let (mut line, mut entries, mut numbers) = (Line::default(), Vec::new(), Vec::new());
-    for &word in &words {
+    for (index, &word) in words.iter().enumerate() {
         let address = word.parse::<IpAddr>().ok();
-        let is_length = word.strip_prefix('/').is_some_and(|it| it.parse::<u32>().is_ok());
+        // Further from the address, a length is a part of a description.
+        let is_length = word.strip_prefix('/').is_some_and(|it| it.parse::<u32>().is_ok())
+            && words[..index].last().is_some_and(|previous| previous.parse::<IpAddr>().is_ok());
         match (address, entries.last_mut()) {
             (_, Some(entry)) if is_length || address.is_some_and(has_mask_start) => {
                 apply_suffix(entry, word.trim_start_matches('/'))?;
@@ -62,7 +64,7 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
                     bail!("{word:?} is not an IP address, prefix or range")
                 }
                 None => {
-                    numbers.extend(word.parse::<u64>());
+                    numbers.extend(word.trim_start_matches('/').parse::<u64>());
                     line.first_description.get_or_insert_with(|| word.to_owned());
                 }
             },
@@ -232,15 +234,20 @@ pub fn contains_address(text: &str) -> bool {
     has_ipv4 || text.split(|it: char| !it.is_ascii_hexdigit() && it != ':').any(is_ipv6)
 }
 
-/// Returns whether the first word of `text` is an address, a prefix or a range.
+/// Returns whether the first word of `text` is an address without a port, a prefix or a range.
 pub fn is_entry(text: &str) -> bool {
     let word = text.split(is_separator).find(|word| !word.is_empty()).unwrap_or_default();
-    word.parse::<IpAddr>().is_ok() || parse_prefixes(word).is_some()
+    (word.parse::<IpAddr>().is_ok() || parse_prefixes(word).is_some())
+        && text.parse::<SocketAddr>().is_err()
 }
 
-/// Returns whether `text` resembles an address, and has no letter that makes it a name or a time.
+/// Returns whether `text` resembles an entry, and is no name, time, version, MAC address or socket.
 pub fn is_mistyped_entry(text: &str) -> bool {
     let text = text.trim();
+    let octets = Vec::from_iter(text.split('-').next().unwrap_or_default().split('.'));
+    let has_octets = octets.len() == 4 && octets.iter().all(|octet| octet.len() <= 3);
     resembles_address(text, false)
+        && (has_octets || text.contains('/') || text.contains("::"))
         && text.chars().all(|it| it.is_ascii_hexdigit() || !it.is_alphabetic())
+        && !(text.contains('.') && text.contains(':') && !text.contains("::"))
 }

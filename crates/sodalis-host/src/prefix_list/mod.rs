@@ -17,6 +17,8 @@ use self::line::{Line, contains_address, is_mistyped_entry, parse_line, split_co
 /// About four million addresses.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 const MAX_QUOTED_LENGTH: usize = 80;
+/// The key of a range's first address in a JSON object has one of them.
+const RANGE_KEY_PARTS: [&str; 4] = ["start", "first", "begin", "from"];
 
 /// What a list may contain besides entries and comments.
 #[derive(Clone, Copy, PartialEq)]
@@ -154,7 +156,19 @@ impl List {
                         _ => self.add_json_value(value, document)?,
                     }
                 }
-                self.add_json_strings(strings, &numbers, document)
+                let is_range = fields.keys().any(|key| {
+                    RANGE_KEY_PARTS.iter().any(|part| key.to_ascii_lowercase().contains(part))
+                        && fields[key].as_str().is_some_and(line::is_entry)
+                });
+                strings.retain(|text| is_mistyped_entry(text) || line::is_entry(text));
+                sort_addresses(&mut strings);
+                if is_range || parse_line(&strings.join(",")).is_ok() {
+                    return self.add_json_strings(strings, &numbers, document);
+                }
+                // The fields are unrelated addresses.
+                strings
+                    .into_iter()
+                    .try_for_each(|it| self.add_json_strings(vec![it], &[], document))
             }
             _ => Ok(()),
         }
@@ -167,7 +181,6 @@ impl List {
         document: &str,
     ) -> anyhow::Result<()> {
         strings.retain(|text| is_mistyped_entry(text) || line::is_entry(text));
-        strings.sort_by_key(|text| text.parse().ok().map(|address| (is_mask(address), address)));
         let Some(&first) = strings.first() else { return Ok(()) };
         strings.extend(numbers.iter().map(String::as_str));
         let describe_line = || {
@@ -177,6 +190,11 @@ impl List {
         self.add_line(parse_line(&strings.join(",")).with_context(describe_line)?, describe_line);
         Ok(())
     }
+}
+
+/// Puts the masks last, and the other addresses in ascending order.
+fn sort_addresses(strings: &mut [&str]) {
+    strings.sort_by_key(|text| text.parse().ok().map(|address| (is_mask(address), address)));
 }
 
 /// Tells a row whose first cell is empty from a comment, in which a space follows the semicolon.

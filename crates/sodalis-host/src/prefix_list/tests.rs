@@ -134,3 +134,23 @@ fn plain_list_may_be_empty_but_has_no_other_text() {
         assert!(format!("{error:#}").contains("\"monitor.example\" is not"), "{error:#}");
     }
 }
+
+#[test]
+fn description_or_other_field_neither_widens_an_entry_nor_refuses_the_list() {
+    for (text, expected) in [
+        ("45.1.3.7,\"probes our /16 weekly\"", &["45.1.3.7/32"][..]),
+        ("45.1.3.0/24 part of a /16", &["45.1.3.0/24"]),
+        (
+            r#"["45.1.3.7", "2027.01.15.1", "00:11:22:aa:bb:cc", "45.1.2.3:9001", "[2a00::1]:80"]"#,
+            &["45.1.3.7/32"],
+        ),
+        (
+            r#"{"exit": "45.1.3.7", "relay": "45.9.9.9", "first_seen": "2027"}"#,
+            &["45.1.3.7/32", "45.9.9.9/32"],
+        ),
+    ] {
+        let prefixes = parse_annotated(text).unwrap();
+        assert_eq!(Vec::from_iter(prefixes.iter().map(IpNet::to_string)), expected, "{text:?}");
+    }
+    parse_annotated(r#"{"start": "45.1.3.7", "end": "45.1.3.90"}"#).unwrap_err();
+}

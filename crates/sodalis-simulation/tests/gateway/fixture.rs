@@ -104,6 +104,8 @@ pub struct State {
     pub compute_runtime: Option<Handle>,
     /// The node that its group's roster lists as dead.
     pub dead_node: Option<&'static str>,
+    /// Each unfinished blocking job of the gateway holds a reference.
+    pub job_reference: Arc<()>,
     pub shards: Vec<ReceivedShard>,
     pub upload_calls: Vec<UploadCall>,
     /// One for each header that arrived, with the shards that it commits to.
@@ -118,6 +120,7 @@ pub struct State {
 struct GatewayHost {
     process: Arc<Process>,
     compute_runtime: Option<Handle>,
+    job_reference: Arc<()>,
 }
 
 impl Host for GatewayHost {
@@ -138,7 +141,11 @@ impl Host for GatewayHost {
     }
 
     fn spawn_blocking(&self, job: Job) {
-        self.process.spawn_blocking(job);
+        let reference = self.job_reference.clone();
+        self.process.spawn_blocking(Box::new(move || {
+            job();
+            drop(reference);
+        }));
     }
 }
 
@@ -269,9 +276,10 @@ impl Fixture {
     async fn run_gateway(self: Arc<Self>, process: Arc<Process>) {
         let identity = process.machine.identity.clone();
         let compute_runtime = self.state.lock().compute_runtime.clone();
+        let job_reference = self.state.lock().job_reference.clone();
         let parameters = GatewayParameters {
             client: process.create_client(),
-            host: Arc::new(GatewayHost { process, compute_runtime }),
+            host: Arc::new(GatewayHost { process, compute_runtime, job_reference }),
             member: identity.name,
             keyring: watch::channel(TestConsortium::get_keyring(&identity.party)).1,
             consortium: watch::Sender::new(self.keys.consortium.clone()),

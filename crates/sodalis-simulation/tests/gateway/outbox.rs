@@ -1,5 +1,6 @@
 //! What the gateway shows is on its disk, and obsolete shares are not.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_protocol::submission::Verdict;
@@ -229,5 +230,23 @@ fn state_at_an_isolated_gateway_is_fixed_only_once_it_has_the_result() {
                 (SubmissionState::Acknowledged, Some(Inclusion::Included))
             ]
         );
+    });
+}
+
+#[test]
+fn hung_disk_stops_gaining_threads_while_the_uploads_continue() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        fixture.sleep_until(FIRST_EPOCH, 0).await;
+        let machine = fixture.get_machine("m01");
+        machine.conditions.send_modify(|it| it.disk_delay = Duration::from_secs(86_400));
+        let mut job_counts = Vec::new();
+        for epoch in [FIRST_EPOCH + 9, FIRST_EPOCH + 13] {
+            fixture.sleep_until(epoch, 5000).await;
+            assert_eq!(fixture.list_uploads(epoch).len(), 3);
+            job_counts.push(Arc::strong_count(&fixture.state.lock().job_reference));
+        }
+        // The simulation also delays the one job of each epoch that needs no disk.
+        assert!(job_counts[1] <= job_counts[0] + 4, "job_counts={job_counts:?}");
     });
 }

@@ -371,3 +371,21 @@ fn node_lists_only_the_ledger_of_a_running_gateway() {
         assert_eq!(list_epochs(), [], "a stopped gateway counts as connected");
     });
 }
+
+#[test]
+fn readers_get_old_bodies_whose_writes_hang() {
+    let chain = Chain::new(&[600 << 10; 20]);
+    run_simulation(0, async |world| {
+        let (nodes, machine) = (start_nodes(&world).await, add_member_machine(&world));
+        publish_entries(&chain, &nodes, chain.entries.len()).await;
+        let follower = start_follower(&machine, &nodes).await;
+        follower.enable_write_behind();
+        follower.wait_for_epoch(chain.entries.last().unwrap().epoch).await;
+        machine.conditions.send_modify(|conditions| conditions.disk_delay = 600 * MINUTE);
+        // The second pass needs the bodies that the first has evicted from the cache.
+        for (id, body) in chain.bodies.iter().chain(&chain.bodies) {
+            let received = timeout(MINUTE, follower.wait_for_stored_body(*id)).await;
+            assert!(received.is_ok_and(|it| it.as_ref() == Some(body)), "id={id:?}");
+        }
+    });
+}

@@ -341,3 +341,21 @@ fn query_parameters_have_the_syntax_of_the_local_api() {
     assert_eq!(status, 400);
     assert_contains(body.parse::<Value>().unwrap()["message"].as_str().unwrap(), "perhaps");
 }
+
+#[test]
+fn pages_by_offset_and_by_id_have_each_decision_once() {
+    let gateway = TestGateway::start_gateway(ENFORCED);
+    gateway.publish_sources(create_scanners(5));
+    let fetch_ids = |query: String| {
+        let page = gateway.fetch_json(&format!("/v1/decisions?{query}"));
+        Vec::from_iter(page.as_array().into_iter().flatten().map(|it| it["id"].as_u64().unwrap()))
+    };
+    let mut ids = fetch_ids("limit=0".into());
+    ids.sort();
+    for (index, expected) in ids.chunks(2).chain([&[][..]]).enumerate() {
+        assert_eq!(fetch_ids(format!("limit=2&offset={}", 2 * index)), expected);
+        let previous_id = ids[..5.min(2 * index)].last().unwrap_or(&0);
+        assert_eq!(fetch_ids(format!("limit=2&id_gt={previous_id}")), expected);
+    }
+    assert_eq!(gateway.fetch_response("/v1/decisions?limit=all").0, 400);
+}

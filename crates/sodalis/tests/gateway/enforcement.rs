@@ -138,7 +138,9 @@ fn check_nftables_enforcement(output_settings: &str, expected_elements: [&str; 2
         "blocklist.enforce = true\nblocklist.include_prefixes = true\n{settings}"
     ));
     link.wait_for_ruleset(|rules| rules.contains("drop"));
-    assert!((1..20).contains(&link.count_delivered(REFLECTOR, 123)));
+    // The packets of the dry run have emptied the limit's bucket.
+    let count_delivered = || Some(link.count_delivered(REFLECTOR, 123)).filter(|&count| count > 0);
+    assert!(wait_until("the limit passes a packet", count_delivered) < 20);
     gateway.run_command("allowlist add 11.0.0.0/16 --reason customer").unwrap();
     link.wait_for_ruleset(|rules| !rules.contains("11.0."));
 }
@@ -319,4 +321,26 @@ fn bird_announces_and_withdraws_routes() {
     let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
     capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(config_path)).unwrap();
     wait_for_routes(0);
+}
+
+#[test]
+fn loading_a_script_does_not_refill_the_rate_limit() {
+    let Some(link) = find_program("nft").and_then(|_| Link::create_namespaces()) else { return };
+    let gateway = TestGateway::start_gateway(
+        "blocklist = { enforce = true, reflector_bytes_per_second = 2100 }",
+    );
+    publish_attackers(&gateway);
+    let script = gateway.get_path("script");
+    std::fs::write(&script, gateway.fetch_text("/v1/blocklist?format=nftables")).unwrap();
+    let (start_time, mut delivered_count) = (std::time::Instant::now(), 0);
+    for _ in 0..10 {
+        link.receiver.run_command(&format!("nft -f {}", script.display()));
+        delivered_count += link.count_delivered(REFLECTOR, 123);
+    }
+    // The bucket holds one second's bytes, and a packet has 1,028.
+    let max_count = (1.0 + start_time.elapsed().as_secs_f64()) * 2100.0 / 1028.0;
+    assert!(
+        (1..=max_count as usize).contains(&delivered_count),
+        "{delivered_count} of {max_count}"
+    );
 }

@@ -7,16 +7,26 @@ use std::os::fd::AsRawFd;
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
+use crate::nftables::Container;
 use crate::outputs::wait_for_file;
 use crate::support::*;
 
-/// Returns a file with `contents`, and its path, in whose directory no file can be created.
-fn create_full_file(contents: &str) -> (File, String) {
+/// Returns an empty file, and its path, in whose directory no file can be created.
+fn create_irreplaceable_file() -> (File, String) {
     let flags = MFdFlags::MFD_ALLOW_SEALING | MFdFlags::MFD_CLOEXEC;
-    let mut file = File::from(memfd_create("output", flags).unwrap());
-    file.write_all(contents.as_bytes()).unwrap();
-    fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_GROW)).unwrap();
+    let file = File::from(memfd_create("output", flags).unwrap());
     let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+    (file, path)
+}
+
+fn forbid_growth(file: &File) {
+    fcntl(file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_GROW)).unwrap();
+}
+
+fn create_full_file(contents: &str) -> (File, String) {
+    let (mut file, path) = create_irreplaceable_file();
+    file.write_all(contents.as_bytes()).unwrap();
+    forbid_growth(&file);
     (file, path)
 }
 
@@ -68,4 +78,30 @@ fn longer_header_does_not_cut_an_entry_on_a_full_disk() {
         Vec::from_iter(text.lines().filter(|it| !it.starts_with('#')).map(str::to_owned))
     };
     wait_for_file(&gateway, &path, |text| list_rules(text) == list_rules(&expected));
+}
+
+#[test]
+fn nftables_differences_follow_the_list_on_a_full_disk() {
+    let Some(container) = Container::start_process() else { return };
+    let (file, path) = create_irreplaceable_file();
+    let settings = format!(
+        "blocklist.enforce = true\n[[blocklist.outputs]]\nformat = 'nftables'\npath = {path:?}\n\
+         command = ['sh', '-c', 'cat {path} > {0} && {1} -f {0}']",
+        container.directory.path().join("rules").display(),
+        container.nft
+    );
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(9000));
+    container.wait_for_list(&gateway);
+    wait_for_file(&gateway, &path, |text| text.contains("as differences"));
+    forbid_growth(&file);
+
+    let create_ipv6_scanner = |index| create_scanner(&format!("2a00:1111:{index:x}:ffff::1"));
+    gateway.publish_sources((0x1000..0x2000).map(create_ipv6_scanner).collect());
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    container.wait_for_list(&gateway);
+    wait_for_file(&gateway, &path, |text| text.contains("as differences"));
+    let gateway = gateway.restart_gateway(&settings);
+    gateway.run_command("allowlist add 11.0.1.1 --reason customer").unwrap();
+    container.wait_for_list(&gateway);
 }

@@ -91,3 +91,18 @@ fn list_that_is_too_large_to_buffer_is_streamed_whole() {
     gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
     assert_eq!(fetch_status(), 200);
 }
+
+#[test]
+#[should_panic(expected = "the restart has exchanged entries")]
+fn restart_replaces_no_entry_that_a_request_selects() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_sources(create_scanners(200));
+    let path = "/v1/blocklist?format=text&max_entries=20";
+    // Both gateways of this test break ties with one key, so the selection must depend on its past.
+    let selection = gateway.fetch_text(path);
+    gateway.publish_sources(create_scanners(2000));
+    assert_eq!(gateway.fetch_text(path), selection);
+    let is_unchanged =
+        gateway.restart_gateway("blocklist.enforce = true").fetch_text(path) == selection;
+    assert!(is_unchanged, "the restart has exchanged entries");
+}

@@ -11,6 +11,7 @@ use nix::fcntl::{OFlag, open};
 use nix::sys::stat::Mode;
 use sodalis_protocol::Epoch;
 
+use crate::hanging_store::HANG_MARKER;
 use crate::outputs::wait_for_file;
 use crate::support::*;
 
@@ -137,5 +138,42 @@ fn list_follows_the_results_and_the_policy_while_a_reload_waits_for_a_stored_res
         wait_until("the list is a dry run", || {
             (gateway.fetch_json("/v1/blocklist")["enforce"] == false).then_some(())
         });
+    });
+}
+
+#[test]
+fn firewalls_bouncers_and_reloads_are_served_while_reads_of_a_result_hang() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    let epoch = publish_uncached_result(&gateway);
+    inspect_hung_result(&gateway, epoch, || {
+        (0..4).for_each(|_| abandon_request(&gateway, "GET", &format!("/v1/epochs/{epoch}")));
+        assert_eq!(gateway.list_blocked(), ["11.0.0.1/32"]);
+        for path in ["/v1/decisions", "/v1/decisions/stream?startup=true"] {
+            assert_contains(&gateway.fetch_text(path), "11.0.0.1");
+        }
+        gateway.reload_settings("");
+        assert_eq!(gateway.fetch_text("/v1/decisions"), "null");
+    });
+}
+
+#[test]
+fn first_list_and_its_bans_do_not_wait_for_the_event_store() {
+    let settings = "blocklist = { enforce = true, expiry_seconds = 30 }";
+    let gateway = TestGateway::start_gateway(settings);
+    (0..6).for_each(|_| _ = gateway.publish_sources(create_scanners(1)));
+    let entries = gateway.fetch_json("/v1/blocklist")["entries"].take();
+    let gateway =
+        gateway.restart_after_change(settings, Groups::Ahead(FIRST_EPOCH + 6), |directory| {
+            std::fs::write(directory.join(HANG_MARKER), "").unwrap();
+        });
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        for path in ["/v1/blocklist", "/v1/decisions/stream?startup=true"] {
+            wait_until("the list is served", || gateway.fetch_response(path).1.find("11.0.0.1"));
+        }
+    }));
+    std::fs::remove_file(gateway.get_path("data").join(HANG_MARKER)).unwrap();
+    outcome.unwrap_or_else(|panic| resume_unwind(panic));
+    wait_until("the entry has its first epoch again", || {
+        (gateway.fetch_json("/v1/blocklist")["entries"] == entries).then_some(())
     });
 }

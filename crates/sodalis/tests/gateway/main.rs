@@ -10,6 +10,7 @@ mod bouncers;
 #[path = "../common/mod.rs"]
 mod common;
 mod conditional_requests;
+mod custom_bouncer;
 #[path = "../common/daemon.rs"]
 mod daemon;
 mod dashboard;
@@ -18,10 +19,12 @@ mod enrichment;
 mod events;
 mod full_disk;
 mod full_list;
+mod hanging_store;
 mod http_server;
 mod hung_output;
 mod limits;
 mod measurements;
+mod misp_feed;
 mod missed_changes;
 mod model;
 mod namespace;
@@ -41,6 +44,7 @@ mod routers;
 mod stored_formats;
 mod support;
 mod tokens;
+mod transition_model;
 mod transitions;
 mod trends;
 #[path = "../common/unit_commands.rs"]

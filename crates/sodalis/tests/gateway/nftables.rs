@@ -11,15 +11,15 @@ use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
 
 /// A network namespace that belongs to a user namespace, as in an unprivileged container.
-struct Container {
+pub struct Container {
     _process: Daemon,
     /// The shell command that runs `nft` inside.
-    nft: String,
-    directory: Arc<TempDir>,
+    pub nft: String,
+    pub directory: Arc<TempDir>,
 }
 
 impl Container {
-    fn start_process() -> Option<Self> {
+    pub fn start_process() -> Option<Self> {
         find_program("nft").and(find_program("nsenter")).and(find_program("unshare"))?;
         let trial = capture_output(Command::new("unshare").args(["-Urn", "true"]));
         require_or_skip(trial.ok(), "user namespaces")?;
@@ -35,7 +35,7 @@ impl Container {
         Some(Self { _process: process, nft, directory })
     }
 
-    fn run_nft(&self, arguments: &str) -> String {
+    pub fn run_nft(&self, arguments: &str) -> String {
         let command_line = format!("{} {arguments}", self.nft);
         let mut shell = Command::new("sh");
         capture_output(shell.current_dir(self.directory.path()).args(["-c", &command_line]))
@@ -58,7 +58,7 @@ impl Container {
 
     /// Waits until the kernel has a rule, and exactly the addresses of the gateway's entries.
     #[track_caller]
-    fn wait_for_list(&self, gateway: &TestGateway) {
+    pub fn wait_for_list(&self, gateway: &TestGateway) {
         let get_address = |text: &str| text.split('/').next().unwrap().to_owned();
         let csv = gateway.fetch_text("/v1/blocklist?format=csv");
         let expected = BTreeSet::from_iter(csv.lines().skip(1).map(get_address));

@@ -34,6 +34,7 @@ use tokio::sync::watch;
 
 pub use crate::common::{TIMEOUT, wait_until};
 pub use crate::daemon::Daemon;
+use crate::hanging_store::{HANG_MARKER, HangingStoreHost};
 pub use crate::http_server::HttpServer;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -480,6 +481,10 @@ async fn start_tasks(
         SystemHost::open_directory(&config.data_directory).unwrap(),
         Party::Member(config.member.clone()),
     );
+    let host = match config.data_directory.join(HANG_MARKER).exists() {
+        true => Arc::new(HangingStoreHost(host)),
+        false => host,
+    };
     let mut registry = Registry::with_prefix("sodalis");
     let disconnected = Arc::new(Disconnected { groups, ..Disconnected::default() });
     let parameters = GatewayParameters {

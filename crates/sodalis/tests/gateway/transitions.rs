@@ -126,3 +126,15 @@ fn exit_empties_the_outputs_that_no_other_process_will_know() {
         assert_eq!(["routes", "loads"].map(|it| !is_emptied(it)), expected, "{next_settings}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the route stays")]
+fn withdrawal_after_a_crash_survives_a_typo_in_the_path_of_an_output() {
+    let settings = "blocklist.outputs = [{ format = 'bird', path = 'routes', command = ['true'] }]";
+    let gateway = TestGateway::start_gateway(settings);
+    gateway.publish_sources(create_scanners(1));
+    wait_for_file(&gateway, "routes", |text| text.contains("11.0.0.1"));
+    gateway.write_settings(&settings.replace("path", "paht"));
+    assert_contains(&gateway.run_command("gateway --withdraw").unwrap_err(), "paht");
+    assert!(!gateway.read_file("routes").contains("11.0.0.1"), "the route stays");
+}

@@ -17,7 +17,7 @@ const MAX_SHORT_LIST_LENGTH: usize = 20 * BOUNCER_BATCH_LENGTH;
 /// such a bouncer may be absent.
 pub const DELETION_RETENTION_SECONDS: i64 = 3600;
 pub const MAX_LAPSED_BAN_COUNT: usize = 1 << 16;
-/// The custom bouncer ignores a second deletion of a value within 10 s, by default.
+/// The custom bouncer ignores a second deletion, or a second ban, of a value within 10 s, by default.
 const DUPLICATE_FILTER_SECONDS: i64 = 15;
 
 /// A ban that an earlier process may have sent to a bouncer.
@@ -32,8 +32,10 @@ pub struct SentBan {
 pub struct DecisionLog {
     /// In ascending order of prefix.
     pub(super) bans: Vec<Ban>,
-    /// The number of recorded lists.
+    /// The number of updates.
     sequence: u32,
+    /// No deletion needs its repetition before this time.
+    repetition_second: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +50,9 @@ pub(super) struct Ban {
     pub expires: i64,
     /// The log's `sequence` at `change`.
     pub sequence: u32,
-    /// Whether the deletion followed a replacement within [`DUPLICATE_FILTER_SECONDS`].
+    /// The log's `sequence` at the repetition of the deletion, or else 0.
+    pub repetition_sequence: u32,
+    /// Whether the deletion is still to be repeated, because the custom bouncer may have ignored it.
     needs_second_deletion: bool,
 }
 
@@ -94,10 +98,9 @@ impl Ban {
     }
 
     fn record_absence(&mut self, sequence: u32, now: i64) {
-        let is_recent = now - self.changed <= DUPLICATE_FILTER_SECONDS;
-        if self.change != Change::Deleted || (self.needs_second_deletion && !is_recent) {
-            self.needs_second_deletion = is_recent && self.change != Change::Added;
+        if self.change != Change::Deleted {
             (self.change, self.changed, self.sequence) = (Change::Deleted, now, sequence);
+            self.needs_second_deletion = true;
         }
     }
 }
@@ -110,7 +113,7 @@ impl DecisionLog {
 
     /// Records how `current` differs from the previous list.
     pub fn record_changes(&mut self, current: &Blocklist, now: Timestamp) {
-        self.sequence += 1;
+        (self.sequence, self.repetition_second) = (self.sequence + 1, i64::MIN);
         let (sequence, now, mut additions) = (self.sequence, now.as_second(), Vec::new());
         let is_long_list = current.entries.len() > MAX_SHORT_LIST_LENGTH;
         let create_ban = |entry: &BlocklistEntry, change| Ban {
@@ -121,6 +124,7 @@ impl DecisionLog {
             announced_expiry: entry.expires.as_second(),
             expires: entry.expires.as_second(),
             sequence,
+            repetition_sequence: 0,
             needs_second_deletion: false,
         };
         let entries = current.entries.iter().filter(|entry| current.is_ban(entry));
@@ -148,7 +152,7 @@ impl DecisionLog {
 
     /// Deletes or replaces those of `sent_bans` that the recorded list does not have.
     pub fn correct_sent_bans(&mut self, mut sent_bans: Vec<SentBan>, now: Timestamp) {
-        self.sequence += 1;
+        (self.sequence, self.repetition_second) = (self.sequence + 1, i64::MIN);
         let (sequence, now, mut additions) = (self.sequence, now.as_second(), Vec::new());
         sent_bans.sort_unstable_by_key(|sent| (sent.prefix, -sent.expiry_second));
         let groups = sent_bans.chunk_by(|first, second| first.prefix == second.prefix);
@@ -171,12 +175,31 @@ impl DecisionLog {
                     announced_expiry: expiry_second,
                     expires: expiry_second,
                     sequence,
-                    needs_second_deletion: false,
+                    repetition_sequence: 0,
+                    needs_second_deletion: now - expiry_second <= REPEAT_SECONDS,
                 }),
                 _ => {}
             }
         }
         insert_sorted(&mut self.bans, additions, |ban| ban.prefix);
+    }
+
+    /// Repeats each deletion for the custom bouncer once its duplicate filter has forgotten the value.
+    pub fn repeat_deletions(&mut self, now: Timestamp) {
+        let (sequence, now) = (self.sequence + 1, now.as_second());
+        if now < self.repetition_second {
+            return;
+        }
+        self.repetition_second = i64::MAX;
+        for ban in self.bans.iter_mut().filter(|ban| ban.needs_second_deletion) {
+            let due_second = ban.changed + DUPLICATE_FILTER_SECONDS;
+            if now < due_second {
+                self.repetition_second = self.repetition_second.min(due_second);
+            } else {
+                (ban.needs_second_deletion, ban.repetition_sequence) = (false, sequence);
+                self.sequence = sequence;
+            }
+        }
     }
 
     fn remove_old_deletions(&mut self, now: i64) {

@@ -2,6 +2,7 @@
 
 mod filter;
 mod log;
+mod page;
 mod stream;
 
 use std::io::{self, Write};
@@ -14,6 +15,7 @@ use sodalis_sketch::Kind;
 
 pub use self::filter::DecisionFilter;
 pub use self::log::{DELETION_RETENTION_SECONDS, DecisionLog, MAX_LAPSED_BAN_COUNT, SentBan};
+pub use self::page::DecisionPage;
 pub use self::stream::{BouncerKind, Delivery, Poll};
 use super::common::{Sequence, format_address_or_prefix};
 use crate::snapshot::count_remaining_seconds;
@@ -36,10 +38,8 @@ pub struct Decision {
 
 impl Decision {
     fn new(prefix: IpNet, is_flood: bool, remaining_seconds: u64) -> Self {
-        // Stable for a prefix, and exact in clients that parse numbers as doubles.
-        let digest = Digest::hash_value("sodalis decision id v1", &prefix);
         Self {
-            id: digest.0[..6].iter().fold(0, |id, &byte| id << 8 | u64::from(byte)),
+            id: compute_id(prefix),
             origin: ORIGIN,
             remediation: REMEDIATION,
             scope: get_scope(prefix),
@@ -48,6 +48,12 @@ impl Decision {
             scenario: get_scenario(is_flood),
         }
     }
+}
+
+/// It is stable for a prefix, and exact in clients that parse numbers as doubles.
+fn compute_id(prefix: IpNet) -> u64 {
+    let digest = Digest::hash_value("sodalis decision id v1", &prefix);
+    digest.0[..6].iter().fold(0, |id, &byte| id << 8 | u64::from(byte))
 }
 
 fn get_scope(prefix: IpNet) -> &'static str {
@@ -73,6 +79,7 @@ impl Blocklist {
         &self,
         output: &mut impl Write,
         filter: &DecisionFilter,
+        page: DecisionPage,
         now: Timestamp,
     ) -> io::Result<()> {
         let list_bans = || {
@@ -89,7 +96,19 @@ impl Blocklist {
                 count_remaining_seconds(entry.expires, now),
             )
         };
-        let decisions = list_bans().next().map(|_| Sequence(|| list_bans().map(create_decision)));
-        Ok(serde_json::to_writer(output, &decisions)?)
+        if page == DecisionPage::default() {
+            return write_sequence(output, || list_bans().map(create_decision));
+        }
+        let prefixes = page.select_prefixes(list_bans().map(|entry| entry.prefix));
+        let list_entries = || prefixes.iter().filter_map(|&prefix| self.find_entry(prefix));
+        write_sequence(output, || list_entries().map(create_decision))
     }
+}
+
+fn write_sequence<I: Iterator<Item = Decision>>(
+    output: &mut impl Write,
+    list_decisions: impl Fn() -> I,
+) -> io::Result<()> {
+    let decisions = list_decisions().next().map(|_| Sequence(&list_decisions));
+    Ok(serde_json::to_writer(output, &decisions)?)
 }

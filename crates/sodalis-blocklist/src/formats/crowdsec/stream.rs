@@ -14,7 +14,9 @@ use crate::formats::common::Sequence;
 pub enum BouncerKind {
     /// It ignores the decision. Its bans time out.
     Firewall,
-    /// It runs its script again, which may append a second rule without a timeout.
+    /// It runs its script again, which may append a second rule without a timeout. It ignores a
+    /// deletion or a ban that repeats one of the last 10 s. So each ban follows a deletion: the
+    /// bouncer then ignores both parts of a replacement or neither, and never loses the ban.
     Custom,
     /// It overwrites the earlier decision.
     Other,
@@ -76,13 +78,17 @@ impl Poll {
     fn needs_change(&self, ban: &Ban) -> bool {
         let is_recent = |second: i64| second - ban.changed <= REPEAT_SECONDS;
         let has_lapsed = ban.has_lapsed(self.second);
+        let change_sequence = match self.kind {
+            BouncerKind::Custom => ban.sequence.max(ban.repetition_sequence),
+            _ => ban.sequence,
+        };
         match self.delivery {
             _ if has_lapsed && self.kind == BouncerKind::Firewall => false,
             Delivery::Startup | Delivery::Unknown => {
                 !has_lapsed || self.kind == BouncerKind::Custom
             }
             Delivery::Exact { sequence } | Delivery::AtLeast { sequence } => {
-                ban.sequence > sequence
+                change_sequence > sequence
             }
             // A repeated replacement would unblock its source again, for seconds if there are many.
             Delivery::Proxied { sequence, .. }
@@ -91,7 +97,7 @@ impl Poll {
                 ban.sequence > sequence
             }
             Delivery::Proxied { sequence, second } | Delivery::Unconfirmed { sequence, second } => {
-                ban.sequence > sequence || is_recent(second)
+                change_sequence > sequence || is_recent(second)
             }
         }
     }
@@ -101,9 +107,8 @@ impl Poll {
     }
 
     fn needs_deletion(&self, ban: &Ban) -> bool {
-        let may_repeat = !matches!(self.delivery, Delivery::Startup | Delivery::Exact { .. });
         match (ban.change, self.kind) {
-            (Change::Added, BouncerKind::Custom) => may_repeat && self.needs_ban(ban),
+            (Change::Added, BouncerKind::Custom) => self.needs_ban(ban),
             (Change::Added, _) | (Change::AddedAgain, BouncerKind::Firewall) => false,
             (_, BouncerKind::Other) => !self.needs_ban(ban),
             _ => true,

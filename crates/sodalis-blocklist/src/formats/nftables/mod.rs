@@ -1,8 +1,8 @@
 //! An nftables script, which `nft -f` applies as one transaction.
 //!
 //! It flushes and refills the table, and deletes nothing: unregistering a base chain makes the
-//! kernel drop the packets that other programs have queued with NFQUEUE. The counters are named
-//! objects, which outlive the rules.
+//! kernel drop the packets that other programs have queued with NFQUEUE. The counters and limits
+//! are named objects, which outlive the rules.
 
 mod changes;
 mod differences;

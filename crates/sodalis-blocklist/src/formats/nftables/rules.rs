@@ -68,12 +68,19 @@ impl Rule {
     ) -> io::Result<()> {
         let (name, header) = (&self.name, if self.version == IpVersion::V4 { "ip" } else { "ip6" });
         writeln!(output, "add counter {TABLE} {name}")?;
-        write!(output, "add rule {TABLE} prerouting {header} saddr {set_lookup}")?;
+        let mut condition = String::new();
         if let Some((_, traffic)) = self.reflection {
-            let (condition, rate) =
-                (self.format_condition(traffic, summary), context.reflector_bytes_per_second);
-            write!(output, " {condition} limit rate over {rate} bytes/second")?;
+            // A named limit keeps its bucket when the rule is replaced. The kernel does not update
+            // an existing one, so each rate has its own.
+            let rate = context.reflector_bytes_per_second;
+            writeln!(
+                output,
+                "add limit {TABLE} {name}_{rate} {{ rate over {rate} bytes/second; }}"
+            )?;
+            condition =
+                format!(" {} limit name {name}_{rate}", self.format_condition(traffic, summary));
         }
+        write!(output, "add rule {TABLE} prerouting {header} saddr {set_lookup}{condition}")?;
         writeln!(output, " counter name {name}{}", if summary.enforce { " drop" } else { "" })
     }
 

@@ -4,7 +4,7 @@
 use std::io;
 use std::path::Path;
 
-use sodalis_blocklist::{Blocklist, Format, FormatContext, PrefixSet};
+use sodalis_blocklist::{Blocklist, Format, FormatContext, NftablesDifferences, PrefixSet};
 use sodalis_protocol::Digest;
 
 use super::files::{list_prefixes, overwrite_file, read_file};
@@ -18,6 +18,9 @@ pub fn write_removals(
     context: FormatContext,
 ) -> io::Result<Digest> {
     let previous = read_file(path)?;
+    if has_differences(&previous) && !blocklist.entries.is_empty() {
+        return Err(io::Error::other("the file does not state which entries are loaded"));
+    }
     let (held, mut remaining) = (PrefixSet::new(list_prefixes(&previous)), blocklist.clone());
     let mut is_held = held.create_overlap_test();
     remaining.entries.retain(|entry| is_held(entry.prefix));
@@ -37,6 +40,11 @@ pub fn write_removals(
             }
         }
     }
+}
+
+/// Returns whether `contents` are those of an nftables output that has loaded differences.
+pub fn has_differences(contents: &[u8]) -> bool {
+    contents.starts_with(NftablesDifferences::IDLE_SCRIPT.as_bytes())
 }
 
 fn remove_header(mut contents: &[u8]) -> &[u8] {

@@ -9,7 +9,8 @@ use sodalis_blocklist::{Blocklist, NftablesDifferences};
 use tokio::time::Instant;
 
 use super::complete_file::CompleteFile;
-use super::files::{run_command, write_or_overwrite_file};
+use super::files::{overwrite_file, read_file, run_command, write_file};
+use super::in_place::has_differences;
 
 /// The default of `blocklist.max_entries`, so that by default any command gets a complete script.
 const DEFAULT_MAX_SCRIPT_ENTRIES: usize = 50_000;
@@ -17,6 +18,8 @@ const DEFAULT_MAX_SCRIPT_ENTRIES: usize = 50_000;
 const MAX_BATCH_ELEMENTS: usize = 25_000;
 /// In a user namespace, `nft` cannot enlarge its netlink buffer beyond the default of 208 KiB.
 const MAX_UNPRIVILEGED_BATCH_ELEMENTS: usize = 1500;
+/// A file of differences is padded to this size, so that a batch of the size above fits on a full disk.
+const RESERVED_FILE_BYTES: usize = 256 << 10;
 /// A reflector is an element of one set for each of its vectors, so far fewer entries may fill it.
 const MAX_UNPRIVILEGED_SCRIPT_ENTRIES: usize = 50;
 /// How glibc and musl describe `EMSGSIZE`, with which `nft` then fails.
@@ -37,6 +40,8 @@ pub struct NftablesLoader<'a> {
     /// The sequences of differences that were started since the last complete script.
     sequence_count: usize,
     has_small_buffer: bool,
+    /// Whether the last difference could not replace the file.
+    is_disk_full: bool,
     /// The clock's origin, on which the loaded timeouts depend.
     origin_millis: u64,
 }
@@ -49,6 +54,7 @@ impl<'a> NftablesLoader<'a> {
             differences: None,
             sequence_count: 0,
             has_small_buffer: false,
+            is_disk_full: false,
             origin_millis: 0,
         }
     }
@@ -70,9 +76,11 @@ impl<'a> NftablesLoader<'a> {
             result => result,
         };
         // The scripts of a dry run may not fit on a full disk.
-        if result.is_err()
+        let script = NftablesDifferences::DISABLING_SCRIPT;
+        if result.as_ref().is_err_and(|error| error.is::<std::io::Error>())
             && !blocklist.summary.enforce
-            && self.write_script(NftablesDifferences::DISABLING_SCRIPT.into()).await.is_ok()
+            && (self.write_script(script.into()).await.is_ok()
+                || self.write_bytes(script.into()).await.is_ok())
         {
             self.request_reload();
             return result.and(run_command(&self.file.output.command).await);
@@ -102,20 +110,40 @@ impl<'a> NftablesLoader<'a> {
             || (self.has_small_buffer && entry_count > MAX_UNPRIVILEGED_SCRIPT_ENTRIES)
         {
             let result = self.load_differences(blocklist).await;
-            return result.and(self.write_script(NftablesDifferences::IDLE_SCRIPT.into()).await);
+            if result.is_err() && self.is_disk_full && !self.has_idle_script().await {
+                // The file is too small for differences, but its script can still lose entries.
+                return result.and(self.file.load_list(blocklist, &[]).await.map(drop));
+            }
+            return result;
         }
         if self.sequence_count > 0 || self.load_time.elapsed() >= RELOAD_INTERVAL {
             self.file.request_reload();
         }
-        self.differences = None;
         let suffix = (self.sequence_count > 0).then(NftablesDifferences::render_removal);
-        if self.file.load_list(blocklist, &suffix.unwrap_or_default()).await? {
+        let result = self.file.load_list(blocklist, &suffix.unwrap_or_default()).await;
+        if result.is_err() && self.has_idle_script().await {
+            // The complete script does not fit.
+            return self.load_differences(blocklist).await;
+        }
+        self.differences = None;
+        if result? {
             (self.load_time, self.sequence_count) = (Instant::now(), 0);
         }
         Ok(())
     }
 
+    async fn has_idle_script(&self) -> bool {
+        let path = self.file.output.path.clone();
+        let read = move || read_file(&path).is_ok_and(|contents| has_differences(&contents));
+        self.file.service.gateway.host.run_blocking(read).await
+    }
+
     async fn load_differences(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
+        let result = self.run_sequence(blocklist).await;
+        result.and(self.write_script(NftablesDifferences::IDLE_SCRIPT.into()).await)
+    }
+
+    async fn run_sequence(&mut self, blocklist: &Arc<Blocklist>) -> anyhow::Result<()> {
         if let Some(differences) = self.differences.take() {
             match self.continue_sequence(differences, blocklist).await {
                 Err(error) if !is_buffer_error(&error) => {
@@ -152,13 +180,8 @@ impl<'a> NftablesLoader<'a> {
             differences
         };
         let mut differences = service.gateway.host.run_blocking(start_update).await;
-        let batch_size = if self.has_small_buffer {
-            MAX_UNPRIVILEGED_BATCH_ELEMENTS
-        } else {
-            MAX_BATCH_ELEMENTS
-        };
         while let Some(script) =
-            differences.render_next_script(batch_size, service.get_format_context())
+            differences.render_next_script(self.get_batch_size(), service.get_format_context())
         {
             self.write_script(script).await?;
             run_command(&self.file.output.command).await?;
@@ -167,10 +190,29 @@ impl<'a> NftablesLoader<'a> {
         Ok(())
     }
 
-    async fn write_script(&self, script: Vec<u8>) -> anyhow::Result<()> {
+    fn get_batch_size(&self) -> usize {
+        match self.has_small_buffer || self.is_disk_full {
+            true => MAX_UNPRIVILEGED_BATCH_ELEMENTS,
+            false => MAX_BATCH_ELEMENTS,
+        }
+    }
+
+    /// Pads `script` to [`RESERVED_FILE_BYTES`]. `nft` needs seconds for as many spaces, but not for tabs.
+    async fn write_script(&mut self, mut script: Vec<u8>) -> anyhow::Result<()> {
+        script.resize(script.len().max(RESERVED_FILE_BYTES - 1), b'\t');
+        script.push(b'\n');
+        self.write_bytes(script).await
+    }
+
+    async fn write_bytes(&mut self, contents: Vec<u8>) -> anyhow::Result<()> {
         let path = self.file.output.path.clone();
-        let write = move || write_or_overwrite_file(&path, &script);
-        self.file.service.gateway.host.run_blocking(write).await.context("cannot write the file")
+        let write = move || match write_file(&path, &contents) {
+            Ok(()) => (false, Ok(())),
+            Err(error) => (true, overwrite_file(&path, &contents).map_err(|_| error)),
+        };
+        let result;
+        (self.is_disk_full, result) = self.file.service.gateway.host.run_blocking(write).await;
+        result.context("cannot write the file")
     }
 }
 

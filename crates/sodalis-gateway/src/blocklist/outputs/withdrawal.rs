@@ -70,21 +70,21 @@ fn recover_settings(text: &str) -> (Name, BlocklistSettings, anyhow::Result<()>)
     (member.unwrap_or_else(|| "unknown".parse().expect("it is a valid name")), settings, validity)
 }
 
-/// Parses each header of `text` with its keys by itself, and leaves out the lines with syntax errors.
+/// Parses each header of `text` with its keys by itself, and leaves out each key that has a syntax
+/// error in any of its lines. A command without one of its lines could act on another router.
 fn recover_sections(text: &str) -> Vec<Value> {
     let lines = Vec::from_iter(text.lines());
     let recover_section = |lines: &[&str]| {
-        let mut lines = lines.to_vec();
-        loop {
-            let text = lines.join("\n");
-            match text.parse::<Table>() {
-                Ok(table) => return table.into(),
-                Err(error) => {
-                    let preceding = text.bytes().take(error.span().unwrap_or_default().start);
-                    lines.remove(preceding.filter(|&byte| byte == b'\n').count());
-                }
+        let statements =
+            lines.chunk_by(|_, next| !next.trim_start().starts_with(char::is_alphabetic));
+        let (mut text, mut table) = (String::new(), Table::new());
+        for statement in statements {
+            let extended_text = format!("{text}{}\n", statement.join("\n"));
+            if let Ok(extended_table) = extended_text.parse() {
+                (text, table) = (extended_text, extended_table);
             }
         }
+        Value::Table(table)
     };
     lines.chunk_by(|_, next| !next.trim_start().starts_with('[')).map(recover_section).collect()
 }
@@ -135,4 +135,26 @@ async fn withdraw_outputs(member: &Name, settings: &BlocklistSettings) -> anyhow
         result = result.and(withdraw_output(output).await.with_context(describe_failure));
     }
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_with_a_syntax_error_in_any_line_is_left_out_whole() {
+        let format_config = |line: &str, next_key: &str| {
+            format!(
+                "[[blocklist.outputs]]\nformat = 'bird'\ncommand = [\n  'birdc',\n  {line}\n  \
+                 'configure',\n]\n{next_key}\npath = 'routes'\n"
+            )
+        };
+        for line in ["'-s' '/ctl',", "'-s', '/ctl,", "-s, '/ctl',", "socket', '/ctl',", "'-s';"] {
+            let (_, settings, validity) = recover_settings(&format_config(line, ""));
+            assert!(validity.is_err() && settings.outputs[0].command.is_empty(), "line={line}");
+        }
+        let (_, settings, _) =
+            recover_settings(&format_config("'-s', '/ctl',", "policy.enforce true"));
+        assert_eq!(settings.outputs[0].command, ["birdc", "-s", "/ctl", "configure"]);
+    }
 }

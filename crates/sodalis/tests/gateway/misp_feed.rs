@@ -1,0 +1,71 @@
+//! The times and deletions from which a MISP instance learns of changes.
+
+use serde_json::Value;
+use sodalis_history::Store;
+use sodalis_sketch::{Attributes, Kind, Role, Source};
+
+use crate::support::*;
+
+fn fetch_event(gateway: &TestGateway) -> Value {
+    let manifest = gateway.fetch_json("/v1/misp/manifest.json");
+    let uuid = manifest.as_object().unwrap().keys().next().unwrap();
+    gateway.fetch_json(&format!("/v1/misp/{uuid}.json"))["Event"].take()
+}
+
+#[test]
+fn change_of_enforce_gives_the_event_and_its_attributes_later_timestamps() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(1));
+    let get_timestamps = |event: &Value| {
+        [event, &event["Attribute"][0]]
+            .map(|it| it["timestamp"].as_str().unwrap().parse::<u64>().unwrap())
+    };
+    for enforce in [true, false] {
+        let previous = get_timestamps(&fetch_event(&gateway));
+        gateway.reload_settings(&format!("blocklist.enforce = {enforce}"));
+        let event = fetch_event(&gateway);
+        assert_eq!(event["Attribute"][0]["to_ids"], enforce);
+        assert!(
+            get_timestamps(&event).into_iter().zip(previous).all(|(new, old)| new > old),
+            "{event}"
+        );
+    }
+}
+
+#[test]
+fn slow_scanner_was_last_seen_at_its_release() {
+    let mut gateway = TestGateway::start_gateway("");
+    gateway.add_version(FIRST_EPOCH + 1, |it| it.detection.slow_scan_window_seconds = 3600);
+    gateway.publish_sources(Vec::new());
+    let attributes = Attributes::default().with_kind(Kind::SlowScan);
+    let mut source = Source::new("11.0.0.0/24".parse().unwrap(), 3, attributes);
+    source.add_host("11.0.0.1/32".parse().unwrap(), [Role::SlowScanner].into_iter().collect());
+    gateway.publish_sources(vec![source]);
+    let attribute = &fetch_event(&gateway)["Attribute"][0];
+    assert_contains(attribute["comment"].as_str().unwrap(), "until 2027-01-15T09:10");
+    assert_eq!(attribute["last_seen"], "2027-01-15T08:00:20Z");
+}
+
+#[test]
+fn feed_deletes_the_attributes_that_it_served_before_an_old_store_was_restored() {
+    let settings = "blocklist = { enforce = true, expiry_seconds = 30 }";
+    let (gateway, mut old_file) = (TestGateway::start_gateway(settings), Vec::new());
+    gateway.publish_sources(Vec::new());
+    let gateway = gateway.restart_after_change(settings, Groups::InStep, |directory| {
+        old_file = std::fs::read(directory.join(Store::FILE_NAME)).unwrap();
+    });
+    gateway.publish_sources(create_scanners(1));
+    assert_eq!(fetch_event(&gateway)["Attribute"][0]["to_ids"], true);
+    (0..4).for_each(|_| _ = gateway.publish_sources(Vec::new()));
+    let gateway = gateway.restart_after_change(settings, Groups::InStep, |directory| {
+        std::fs::write(directory.join(Store::FILE_NAME), &old_file).unwrap();
+    });
+    gateway.publish_sources(Vec::new());
+    let attributes = wait_until("the feed has an attribute", || {
+        fetch_event(&gateway)["Attribute"].as_array().cloned().filter(|it| !it.is_empty())
+    });
+    assert_eq!(
+        Vec::from_iter(attributes.iter().map(|it| (it["value"].as_str(), it["deleted"].as_bool()))),
+        [(Some("11.0.0.1"), Some(true))]
+    );
+}
