@@ -84,6 +84,7 @@ impl Detector {
             lasting_votes: LastingVotes::default(),
             sensitivity: SensitivityMeter::default(),
         };
+        detector.floods.set_address_space(member);
         detector.sensitivity.set_unused_space(&member.unused_space);
         Ok(detector)
     }
@@ -97,6 +98,7 @@ impl Detector {
         self.ipv4.update_rules(&old_rules, &self.rules);
         self.ipv6.update_rules(&old_rules, &self.rules);
         self.floods.update_rules(&old_rules, &self.rules);
+        self.floods.set_address_space(member);
         self.sensitivity.set_unused_space(&member.unused_space);
         let old_allowlist = BTreeSet::from_iter(old_rules.allowlist);
         for entry in self.rules.allowlist.iter().filter(|entry| !old_allowlist.contains(entry)) {

@@ -173,7 +173,8 @@ pub fn attribute_floods<F: AddressFamily>(
     context: &EpochContext<F>,
 ) -> HashMap<TrafficKey, (Vector, Buckets)> {
     let mut attributed = HashMap::default();
-    mark_shared_source_ports(partitions);
+    mark_shared_source_ports(partitions, Scope::Address);
+    mark_shared_source_ports(partitions, Scope::Region);
     let row_count = partitions.iter().map(|senders| senders.rows.len()).sum();
     let parallelism = context.parallelism.limit_to_elements(row_count);
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
@@ -436,14 +437,15 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
     candidates.into_iter().map(|(key, _, flood)| (key, flood)).collect()
 }
 
-/// Recognizes reflection on any port: many new sources send to one address from one UDP port.
-fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
+/// Recognizes reflection on any port: many new sources send to one target of `scope` from one UDP port. Game
+/// servers do that to a whole region, so there it only keeps flooders from being blocked.
+fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>], scope: Scope) {
     // Peers and VPN clients share a source port too, but they send to a port of their protocol.
     let find_key = |row: &FloodRow<F>| {
         let is_peer = row.source_port.abs_diff(row.port) < PEER_PORT_COUNT
             || [row.source_port, row.port].into_iter().any(is_peer_port)
             || [row.source_port, row.port].into_iter().all(is_stream_port);
-        (row.vector == Vector::Udp && !is_peer).then_some((row.destination, row.source_port))
+        (row.vector == Vector::Udp && !is_peer).then_some((scope.get_target(row), row.source_port))
     };
     // The number of sources, and the last of them.
     let mut counts = HashMap::<_, (u32, Option<u64>)>::default();
@@ -474,9 +476,9 @@ fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>]) {
             true => MIN_STREAM_PORT_REFLECTOR_COUNT,
             false => MIN_REFLECTOR_COUNT,
         };
-        if count >= min_count {
+        if count >= min_count && scope == Scope::Address {
             (row.vector, row.purpose) = (Vector::UdpReflection, Purpose::Answer);
-        } else if row.source_port < FIRST_EPHEMERAL_PORT {
+        } else if count >= min_count || row.source_port < FIRST_EPHEMERAL_PORT {
             row.vector = Vector::UdpReflection;
         }
     }

@@ -12,6 +12,8 @@ use crate::count::classify::{
 };
 
 const URG: u8 = 0x20;
+/// The only option in the answer to a forged SYN that has none.
+const MSS_OPTION_BYTES: u64 = 4;
 const GRE: u8 = 47;
 pub const QUIC_PORT: u16 = 443;
 const STEAM_PORTS: RangeInclusive<u16> = 27_015..=27_050;
@@ -105,11 +107,20 @@ fn classify_tcp(record: &FlowRecord, (source_port, port): (u16, u16)) -> (Vector
     let flags = record.tcp_flags.unwrap_or(0);
     let is_from_server = is_server_port(TCP, source_port);
     let has_payload = get_packet_bytes(record) > MAX_EMPTY_SEGMENT_BYTES;
+    // A record has the union of its packets' flags. With a SYN, that shows a connection unless they are all alike.
+    let has_empty_packets = |option_bytes: u64| {
+        let header_bytes = if record.src_addr.is_ipv4() { 40 } else { 60 };
+        record.bytes == Some(count_packets(record).wrapping_mul(header_bytes + option_bytes))
+    };
+    let has_one_kind = || record.packets == Some(1) || has_empty_packets(0);
     match flags & CONTROL_FLAGS {
         _ if flags & (SYN | ACK | RST | FIN) == SYN => (Vector::Syn, Purpose::Control),
-        // A record has the union of its packets' flags, so a whole connection can have these two.
         SYN_ACK
-            if !has_payload && (is_from_server || source_port < FIRST_EPHEMERAL_PORT.min(port)) =>
+            if !has_payload
+                && (is_from_server
+                    || source_port < FIRST_EPHEMERAL_PORT.min(port)
+                    || has_one_kind()
+                    || has_empty_packets(MSS_OPTION_BYTES)) =>
         {
             (Vector::SynAck, Purpose::Answer)
         }
@@ -117,7 +128,8 @@ fn classify_tcp(record: &FlowRecord, (source_port, port): (u16, u16)) -> (Vector
         RST => (Vector::AckRst, Purpose::Control),
         CONTROL_FLAGS if flags & URG != 0 => (Vector::Tcp, Purpose::Control),
         1.. if flags & ACK == 0 => (Vector::Tcp, Purpose::Control),
-        _ if flags & SYN != 0 => (Vector::Tcp, Purpose::Connection),
+        _ if flags & SYN != 0 && !has_one_kind() => (Vector::Tcp, Purpose::Connection),
+        _ if flags & SYN != 0 && !has_payload => (Vector::Tcp, Purpose::Control),
         ACK | RST_ACK => (Vector::AckRst, Purpose::Segment),
         // This includes a record without flags, because some exporters do not meter them.
         _ => (Vector::Tcp, Purpose::Segment),

@@ -7,17 +7,19 @@ use sodalis_protocol::Epoch;
 
 use super::alerts::add_flood_activity;
 use super::feeds::{Coverage, Feeds, list_run_ranges};
+use super::space_changes::SpaceHistory;
 use super::tracker::{FloodTracker, SavedTracker};
 use crate::address::{Ipv4, Ipv6};
 use crate::count::counter::Counts;
 use crate::report::output::Output;
 use crate::secret::NoiseKey;
-use crate::settings::Rules;
+use crate::settings::{MemberSettings, Rules};
 
 pub struct FloodDetector {
     pub ipv4: FloodTracker<Ipv4>,
     pub ipv6: FloodTracker<Ipv6>,
     pub feeds: Feeds,
+    spaces: (SpaceHistory<Ipv4>, SpaceHistory<Ipv6>),
     /// Of the open epoch.
     coverage: Coverage,
 }
@@ -36,12 +38,18 @@ impl FloodDetector {
             ipv4: FloodTracker::new(NoiseKey::generate_key(), rules),
             ipv6: FloodTracker::new(NoiseKey::generate_key(), rules),
             feeds: Feeds::default(),
+            spaces: Default::default(),
             coverage: Coverage::default(),
         }
     }
 
     pub fn set_noise_keys(&mut self, keys: [&NoiseKey; 2]) {
         [self.ipv4.noise_key, self.ipv6.noise_key] = keys.map(NoiseKey::clone);
+    }
+
+    pub fn set_address_space(&mut self, member: &MemberSettings) {
+        self.spaces.0.set_space(member);
+        self.spaces.1.set_space(member);
     }
 
     pub fn update_rules(&mut self, old_rules: &Rules, rules: &Rules) {
@@ -60,8 +68,13 @@ impl FloodDetector {
                 if rules.has_baselines() { self.feeds.add_run(run) } else { u32::MAX };
             let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
             let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
-            self.ipv4.add_observations(ipv4, warm_epoch_count, rules);
-            self.ipv6.add_observations(ipv6, warm_epoch_count, rules);
+            let feed = (run, warm_epoch_count);
+            for (part, count) in self.spaces.0.split_observations(ipv4, feed, &self.feeds) {
+                self.ipv4.add_observations(part, count, rules);
+            }
+            for (part, count) in self.spaces.1.split_observations(ipv6, feed, &self.feeds) {
+                self.ipv6.add_observations(part, count, rules);
+            }
         }
         self.coverage.has_records |= counts.has_records;
     }

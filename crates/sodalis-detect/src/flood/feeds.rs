@@ -117,6 +117,12 @@ struct Feed {
     last_epoch: Option<Epoch>,
 }
 
+impl Feed {
+    fn count_warm_epochs(&self) -> u32 {
+        self.age.saturating_add(1).saturating_sub(self.warm_age)
+    }
+}
+
 /// The feeds of a member.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Feeds {
@@ -141,7 +147,13 @@ impl Feeds {
             *feed = new_feed;
         }
         feed.last_epoch = None;
-        feed.age.saturating_add(1).saturating_sub(feed.warm_age)
+        feed.count_warm_epochs()
+    }
+
+    /// Returns the same for the [`FeedRun::feed`] `id`, if that feed is known and has counted at the same scale.
+    pub fn find_warm_epoch_count(&self, id: u64) -> Option<u32> {
+        let feed = self.feeds.get(&(id & !HAS_INTERVAL))?;
+        (feed.has_interval || id & HAS_INTERVAL == 0).then(|| feed.count_warm_epochs())
     }
 
     /// Returns whether the warm-up of any feed covers the open epoch. An epoch without records does

@@ -29,6 +29,7 @@ mod regions;
 pub mod row;
 mod senders;
 mod shapes;
+mod space_changes;
 mod table;
 mod tracker;
 pub mod traffic_key;

@@ -91,6 +91,11 @@ fn find_dominant(values: impl Iterator<Item = (Option<u16>, f32)> + Clone) -> Op
     candidate.filter(|_| margins.sum::<f32>() >= 0.0)
 }
 
+/// Returns the number from which flows are many, for a sender with `flow_count` among its `samples`.
+pub fn get_many_flow_count(flow_count: usize, samples: f32) -> usize {
+    if flow_count as f32 >= 0.75 * samples { MANY_UNREPEATED_FLOWS } else { MANY_FLOWS }
+}
+
 /// The distinct flows among some rows.
 #[derive(Default)]
 pub struct Flows {
@@ -127,8 +132,7 @@ impl Flows {
         let samples: f32 = flows.iter().map(|flow| flow.1).sum();
         let pairs: f32 = flows.iter().map(|flow| flow.1 * (flow.1 - 1.0).max(0.0) / 2.0).sum();
         let expected_pairs = samples * samples / packets.max(1.0) * seconds / 2.0;
-        let is_unrepeated = flows.len() as f32 >= 0.75 * samples;
-        let min_count = if is_unrepeated { MANY_UNREPEATED_FLOWS } else { MANY_FLOWS };
+        let min_count = get_many_flow_count(flows.len(), samples);
         Self {
             count: flows.len(),
             are_many: flows.len() >= min_count,

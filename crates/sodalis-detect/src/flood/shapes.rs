@@ -5,9 +5,12 @@
 use sodalis_sketch::Vector;
 
 use super::classify::Purpose;
-use super::profile::{Flows, MANY_FLOWS, MIN_FULL_PACKET_BYTES, Profile, Size};
+use super::profile::{
+    Flows, MANY_FLOWS, MIN_FULL_PACKET_BYTES, Profile, Size, get_many_flow_count,
+};
 use super::row::{FloodRow, sum_samples};
 use crate::address::AddressFamily;
+use crate::count::classify::FIRST_UNPRIVILEGED_PORT;
 
 /// The shape of the traffic of one vector from one sender to one target.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -131,13 +134,21 @@ pub fn find_shape<F: AddressFamily>(
                 (true, ..) => length.and(port).is_some() && size >= Size::Medium,
                 (false, Some(_), Some(_)) => true,
                 (false, Some(_), None) => flows.has_many_source_ports || size >= Size::Medium,
-                (false, None, _) => flows.has_many_source_ports && port.is_none(),
+                // Resolvers and NAT addresses send requests to many servers of one privileged port.
+                (false, None, _) => {
+                    flows.has_many_source_ports
+                        && port.is_none_or(|it| it >= FIRST_UNPRIVILEGED_PORT)
+                }
             };
             return Some((spread, !is_flood));
         }
         Purpose::Datagram if !is_one_address => {
             let addresses = rows.chunk_by(|a, b| ({ a.destination }) == { b.destination });
-            (rows[0].vector == Vector::Gre && addresses.count() >= MANY_FLOWS).then_some(spread)?
+            let address_count = addresses.count();
+            // The few samples of a tunnel hub can go to different addresses too, but their lengths vary.
+            let min_count = length
+                .map_or(MANY_FLOWS, |_| get_many_flow_count(address_count, sum_samples(rows)));
+            (rows[0].vector == Vector::Gre && address_count >= min_count).then_some(spread)?
         }
         Purpose::Datagram if !is_fragmenting_tunnel(rows) => match length {
             Some(length) => Shape::Stream(length),

@@ -20,6 +20,8 @@ const MEMORY_TIME_CONSTANTS: f32 = 576.0;
 const PROBATION_TIME_CONSTANTS: u32 = 2;
 /// A sender with this many times as much traffic outside surges merely has their target among its clients.
 const MIN_ORDINARY_FACTOR: f32 = 7.0;
+/// This is added to [`UsualRate::first_epoch`] while all of a sender's rows are those of [`is_probe_like`].
+const PROBER_EPOCH_OFFSET: u32 = 1 << 31;
 
 #[derive(Clone, Copy, Default)]
 #[repr(C, packed)]
@@ -42,7 +44,7 @@ pub struct UsualRate {
 pub struct History {
     /// The usual packets in an epoch, or 0 for an unknown sender.
     pub packets: f32,
-    /// Whether it has a usual rate, and has been known for a time constant.
+    /// Whether it has a usual rate, and has sent more than probes since a time constant ago.
     pub is_established: bool,
     pub has_carried_data: bool,
     /// Whether `packets` is only the highest rate that the table may have dropped for it.
@@ -54,6 +56,11 @@ impl UsualRate {
         let age = (epoch.0 as u32).abs_diff(self.last_epoch) as f32;
         self.packets * (-age / (MEMORY_TIME_CONSTANTS * rules.baseline_epochs as f32)).exp()
     }
+}
+
+/// Returns whether a scanning bot would send `row` too, so that it shows no use of the member's services.
+fn is_probe_like<F: AddressFamily>(row: &FloodRow<F>) -> bool {
+    row.purpose == Purpose::Control || row.has_unused_destination()
 }
 
 /// Returns whether `row` is a server's answer in another protocol than TCP.
@@ -90,7 +97,8 @@ impl<F: AddressFamily> UsualRates<F> {
         let history = rate.map_or_else(History::default, |rate| History {
             packets: rate.get_packets(epoch, rules),
             is_established: rate.packets > 0.0
-                && (epoch.0 as u32).wrapping_sub(rate.first_epoch) >= rules.baseline_epochs,
+                && (rules.baseline_epochs..PROBER_EPOCH_OFFSET)
+                    .contains(&(epoch.0 as u32).wrapping_sub(rate.first_epoch)),
             has_carried_data: rate.has_carried_data,
             is_upper_bound: false,
         });
@@ -132,16 +140,22 @@ impl<F: AddressFamily> UsualRates<F> {
             return self.0.queue_update(index, None);
         }
         let (packets, now) = (compute_mean_packets(rows.clone()), epoch.0 as u32);
-        let new_rate = UsualRate { first_epoch: now, is_provisional: true, ..UsualRate::default() };
+        let first_epoch = now.wrapping_add(PROBER_EPOCH_OFFSET);
+        let new_rate = UsualRate { first_epoch, is_provisional: true, ..UsualRate::default() };
         let mut rate = self.0.get_rate(index).unwrap_or(new_rate);
+        let mut age = now.wrapping_sub(rate.first_epoch);
+        if age >= PROBER_EPOCH_OFFSET && !rows.clone().all(is_probe_like) {
+            (rate.first_epoch, age) = (now, 0);
+        }
         rate.has_answered |= rows.clone().any(is_datagram_answer);
         let probation_epochs = PROBATION_TIME_CONSTANTS.saturating_mul(rules.baseline_epochs);
         let is_initial = rows.clone().any(FloodRow::is_initial);
         rate.is_provisional &= is_initial;
         let weight = if is_initial {
-            rate.first_epoch = now.wrapping_sub(probation_epochs);
+            rate.first_epoch =
+                now.wrapping_sub(probation_epochs).wrapping_add(age & PROBER_EPOCH_OFFSET);
             1.0
-        } else if now.wrapping_sub(rate.first_epoch) < probation_epochs && is_surging {
+        } else if age % PROBER_EPOCH_OFFSET < probation_epochs && is_surging {
             0.0
         } else {
             (span.count_epochs() / rules.baseline_epochs as f32).min(1.0)

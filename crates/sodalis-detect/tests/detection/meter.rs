@@ -87,8 +87,8 @@ pub struct Meter {
 }
 
 impl Meter {
-    /// Returns a new member's report of each epoch in the first `seconds` of `workloads`.
-    pub fn run_workloads(self, workloads: &[Workload], seconds: u32) -> Vec<Report> {
+    /// Returns the records of `workloads` in the order of their export, each with that time in milliseconds.
+    pub fn list_exports(self, workloads: &[Workload]) -> Vec<(u32, FlowRecord)> {
         let mut rng = SeededRng::seed_from_u64(self.seed);
         let phase = rng.random_range(0..self.flush_millis.max(1));
         // The record, and the times of its first and last packet, by the time of export and the flow.
@@ -116,19 +116,23 @@ impl Meter {
                 (*first, *last) = (millis.min(*first), millis.max(*last));
             }
         }
-        let (mut member, mut exports) = (create_member(), cache.into_iter().peekable());
+        let exports = cache.into_iter().map(|((millis, _), (record, first, last))| {
+            let sampling_interval = NonZeroU32::new(self.sampling_interval);
+            let (duration_millis, age_millis) = (Some(last - first), millis - last);
+            (millis, FlowRecord { sampling_interval, duration_millis, age_millis, ..record })
+        });
+        exports.collect()
+    }
+
+    /// Returns a new member's report of each epoch in the first `seconds` of `workloads`.
+    pub fn run_workloads(self, workloads: &[Workload], seconds: u32) -> Vec<Report> {
+        let mut exports = self.list_exports(workloads).into_iter().peekable();
+        let mut member = create_member();
         member.set_noise_seed(self.seed);
         let run_epoch = |index| {
-            while let Some(((millis, _), (record, first, last))) =
-                exports.next_if(|((millis, _), _)| millis / EPOCH_MILLIS == index)
-            {
+            while let Some((millis, record)) = exports.next_if(|it| it.0 / EPOCH_MILLIS == index) {
                 member.counter.set_arrival((millis % EPOCH_MILLIS).into());
-                member.counter.add_records(&[FlowRecord {
-                    sampling_interval: NonZeroU32::new(self.sampling_interval),
-                    duration_millis: Some(last - first),
-                    age_millis: millis - last,
-                    ..record
-                }]);
+                member.counter.add_records(&[record]);
             }
             run_records(&mut member, [])
         };

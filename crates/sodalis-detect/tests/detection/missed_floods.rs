@@ -3,7 +3,9 @@
 mod exemptions;
 mod feed_changes;
 mod held_vectors;
+mod known_misses;
 mod region_alerts;
+mod shape_table;
 mod total_rates;
 
 use std::net::{IpAddr, Ipv4Addr};

@@ -1,11 +1,58 @@
 //! Attackers that an earlier packet, a spread target or a missing prefix vote must not exempt.
 
 use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::UDP;
 use sodalis_protocol::DetectionSettings;
-use sodalis_sketch::Vector;
+use sodalis_sketch::{Level, Role, Vector};
 
 use crate::flood_traffic::*;
+use crate::meter::PortChoice::{Ephemeral, Fixed};
+use crate::meter::{Meter, Workload};
+use crate::surge_models::{COUNTLESS, create_workload};
 use crate::traffic::*;
+
+#[test]
+fn earlier_probes_make_no_bot_an_established_sender() {
+    for destination in ["198.18.128.1", "198.18.9.1"].map(parse_address) {
+        let (mut member, bots) = (create_idle_member(), create_senders(Vector::Udp, 45, 30, 100));
+        let probes = bots.iter().map(|bot| FlowRecord {
+            packets: Some(2),
+            sampling_interval: None,
+            ..create_syn(bot.src_addr, destination, 23)
+        });
+        run_records(&mut member, probes);
+        run_idle_epochs(&mut member, 70);
+        // The first epoch has too few samples for a vote.
+        let reports = [3, 100].map(|sample_count| {
+            let flood = bots.iter().flat_map(|&bot| {
+                (0..sample_count).map(move |index| FlowRecord {
+                    src_port: Some(41_000 + sample_count + index),
+                    bytes: Some(60 + 10 * u64::from(index)),
+                    ..bot
+                })
+            });
+            run_records(&mut member, flood)
+        });
+        assert_eq!(list_hosts(&reports[1]).len(), 30, "{destination}");
+    }
+}
+
+#[test]
+fn servers_that_share_a_port_in_carpet_bombing_are_reflectors() {
+    for address_count in [256, 127 * 256] {
+        let sizes = [100, COUNTLESS, address_count, 200_000];
+        let flood = create_workload(UDP, (Fixed(41_234), Ephemeral), &[(1, 0, 700..=700)], sizes);
+        let meter = Meter { sampling_interval: 1000, flush_millis: 0, seed: 1 };
+        let reports = meter.run_workloads(&[Workload { skew: 1.0, ..flood }], 120);
+        let list_roles = |index: usize| {
+            reports[index]
+                .get_votes(Level::V4Slash32)
+                .flat_map(|it| it.attributes.get_roles().iter_flags())
+        };
+        assert_eq!(list_hosts(&reports[11]).len(), 100, "address_count={address_count}");
+        assert!((0..12).flat_map(list_roles).all(|role| role == Role::Reflector));
+    }
+}
 
 #[test]
 fn vote_for_a_host_has_votes_for_its_prefixes_without_baselines() {

@@ -1,0 +1,58 @@
+//! The missed floods that the README lists as known issues. Each test is expected to fail.
+
+use rand::SeedableRng;
+use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::UDP;
+use sodalis_sketch::Vector;
+
+use super::region_alerts::{SPOOFED_SYNS, create_spoofed_flood};
+use crate::flood_traffic::*;
+use crate::meter::PortChoice::{Ephemeral, Fixed};
+use crate::meter::{Meter, Workload};
+use crate::surge_models::{COUNTLESS, create_workload};
+use crate::traffic::*;
+
+#[test]
+#[should_panic(expected = "no vote and no mark")]
+fn flood_that_runs_in_a_warm_up_is_listed_or_marked() {
+    let (mut member, flood) = (create_member(), create_senders(Vector::Gre, 45, 10, 100_000));
+    for _ in 0..10 {
+        let output = member.run_epoch(flood.clone());
+        assert!(
+            output.has_warm_up || list_hosts(&output.report).len() == 10,
+            "no vote and no mark"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "no alert")]
+fn spoofed_flood_of_a_region_that_grows_slowly_gets_an_alert() {
+    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+    let has_alert = (0..80).any(|index| {
+        let flood = create_spoofed_flood(SPOOFED_SYNS, 3000 * index, 120, &mut rng);
+        !run_records(&mut member, flood).activity.flood_rates.is_empty()
+    });
+    assert!(has_alert, "no alert");
+}
+
+#[test]
+#[should_panic(expected = "no vote")]
+fn dns_queries_to_many_addresses_are_listed() {
+    let sizes = [30, COUNTLESS, 256, 200_000];
+    let flood = create_workload(UDP, (Ephemeral, Fixed(53)), &[(1, 0, 60..=120)], sizes);
+    let meter = Meter { sampling_interval: 1000, flush_millis: 0, seed: 1 };
+    let reports = meter.run_workloads(&[Workload { skew: 1.0, ..flood }], 120);
+    assert!(!list_hosts(&reports[11]).is_empty(), "no vote");
+}
+
+#[test]
+#[should_panic(expected = "no vote")]
+fn short_flood_in_records_without_times_is_listed() {
+    let flood = create_senders(Vector::Gre, 45, 10, 30_000);
+    assert_eq!(list_hosts(&run_records(&mut create_idle_member(), flood.clone())).len(), 10);
+    let mut member = create_member();
+    run_idle_epochs(&mut member, 20);
+    let flood = flood.into_iter().map(|it| FlowRecord { duration_millis: None, ..it });
+    assert!(!list_hosts(&run_records(&mut member, flood)).is_empty(), "no vote");
+}
