@@ -60,7 +60,8 @@ The header leaves 250 ms after the close, so only a longer round trip delays it.
 ## Certificates
 
 `TrustClock` takes the median of three times, and remembers no dispute. Before consortium time is known, a backward
-step of the wall clock makes expired certificates valid again, as a restart with that clock always did.
+step of the wall clock makes expired certificates valid again, as a restart with that clock always did. The end of the
+ledger now [bounds that](bugs/backward-clock-revives-certificates.md).
 
 A gateway that kept its time against two groups once abstained from an epoch that they reported as past its vote deadline,
 because the refused uploads of two epochs had taken 415% of a healthy epoch's traffic. That was reverted: one faulty group

@@ -60,6 +60,7 @@ impl Node {
         let ledger = Ledger::open_on_host(host.clone(), consortium.clone()).await?;
         let consortium = consortium.subscribe();
         ledger.enable_write_behind();
+        ledger.bound_trust_clock(&client, &consortium.borrow());
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
         let clock = create_confirmed_clock(group, host.clone(), client.clone(), consortium.clone());

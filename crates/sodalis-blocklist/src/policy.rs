@@ -11,7 +11,8 @@ use sodalis_sketch::{Flag, FlagSet, Kind, Service, Vector};
 
 use crate::ranking::retain_strongest;
 use crate::{
-    Action, Asn, Blocklist, BlocklistEntry, Country, EnrichmentSettings, Evidence, Origin,
+    Action, Asn, Blocklist, BlocklistEntry, Country, Enrichment, EnrichmentSettings, Evidence,
+    Origin,
 };
 
 /// The limits of [`Selections`], which bound its memory at 72 MB.
@@ -55,6 +56,19 @@ impl OutputPolicy {
             "a selection by AS or country needs enrichment.databases"
         );
         self.tags.iter().chain(&self.exclude_tags).try_for_each(|tag| enrichment.check_tag(tag))
+    }
+
+    /// Fails if a condition needs a field that no database of `enrichment` has.
+    pub fn check_databases(&self, enrichment: &Enrichment) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.asns.len() + self.exclude_asns.len() == 0 || enrichment.has_asns(),
+            "a selection by AS needs a file with AS numbers in enrichment.databases"
+        );
+        anyhow::ensure!(
+            self.countries.len() + self.exclude_countries.len() == 0 || enrichment.has_countries(),
+            "a selection by country needs a file with country codes in enrichment.databases"
+        );
+        Ok(())
     }
 
     /// An unknown AS or country is neither selected nor excluded.

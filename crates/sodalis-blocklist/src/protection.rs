@@ -107,6 +107,8 @@ pub fn list_protections(
             configured.extend(&configuration.detection.allowlist);
         }
     }
+    // An IPv4-mapped network admits no node, and evades the limit on the size of IPv4 networks.
+    networks.retain(|&network| canonicalize_prefix(network) == network);
     for prefixes in [&mut networks, &mut configured] {
         prefixes.sort_unstable();
         prefixes.dedup();

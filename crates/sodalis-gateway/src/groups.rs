@@ -243,6 +243,7 @@ impl Gateway {
         let ledger = self.get_consortium().find_ledger_time(self.get_first_undecided_epoch());
         let wall_millis = self.host.get_unix_millis();
         self.clock.add_report(report, wall_millis, ledger);
+        self.ledger.bound_trust_clock(&self.client, &self.get_consortium());
         let estimator = self.clock.get_estimator();
         self.client.update_trust_clock(&estimator);
         *self.has_ledger_confirmed_time.lock() |= estimator.is_synchronized()

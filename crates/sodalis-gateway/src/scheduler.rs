@@ -34,6 +34,7 @@ impl Gateway {
         let open_epochs: Vec<_> = self.open_records.lock().keys().copied().collect();
         for &epoch in &open_epochs {
             tasks.spawn(self.clone().resume_delivery(epoch));
+            tasks.spawn(self.clone().expire_files_by_wall_clock(epoch));
         }
         let mut submitted_epochs = BTreeSet::from_iter(open_epochs.iter().copied());
         tasks.spawn(self.clone().abstain_before_start(open_epochs));

@@ -39,7 +39,7 @@ struct SiteEpoch<'a> {
 impl Traffic {
     /// Returns the number of contributors from which an epoch is published.
     pub fn get_min_contributors(&self) -> usize {
-        MIN_CONTRIBUTORS.max(self.min_reporters)
+        MIN_CONTRIBUTORS.max(self.min_reporters + 1)
     }
 
     /// Returns what `epoch` releases if exactly the members at the indices `contributors`

@@ -62,8 +62,43 @@ pub fn parse_private_file<T, E: Error + Send + Sync + 'static>(
 
 /// Reads a TOML file. Errors name `path`, the line and the cause.
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    parse_file(path, |text| toml::from_str(text))
+    parse_file(path, |text| toml::from_str(text).map_err(|error| TomlError::new(error, text)))
 }
+
+/// A parser's error without the text of the line, which may have a secret such as a webhook's URL.
+/// Errors reach the log and the API.
+#[derive(Debug)]
+pub(crate) struct TomlError(String);
+
+impl TomlError {
+    /// `text` is the parsed document, if `error` has a position.
+    pub(crate) fn new(mut error: toml::de::Error, text: &str) -> Self {
+        let position = error.span().and_then(|span| text.get(..span.start)).map(|preceding| {
+            let line = preceding.rsplit('\n').next().unwrap_or_default();
+            let line_number = preceding.matches('\n').count() + 1;
+            format!("TOML parse error at line {line_number}, column {}: ", line.chars().count() + 1)
+        });
+        // The error then names the key instead.
+        error.set_input(None);
+        let mut cause = error.to_string();
+        if let Some(rest) = cause.strip_prefix("invalid type: string \"")
+            && let Some((_, expectation)) = rest.rsplit_once("\", expected")
+        {
+            cause = format!("invalid type: string, expected{expectation}");
+        }
+        let words =
+            cause.split_whitespace().map(|it| if it.contains("://") { "<URL>" } else { it });
+        Self(position.unwrap_or_default() + &Vec::from_iter(words).join(" "))
+    }
+}
+
+impl std::fmt::Display for TomlError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl Error for TomlError {}
 
 /// Interprets each relative one of `paths` as relative to the directory of `config_path`.
 pub fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {

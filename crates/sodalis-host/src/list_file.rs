@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Value;
 
+use crate::config_file::TomlError;
 use crate::{ListKind, read_prefix_list, read_toml_file};
 
 /// The settings whose value may be `{ file = "PATH" }`.
@@ -38,7 +39,7 @@ pub fn read_settings_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T>
     if expanded == original {
         return read_toml_file(path);
     }
-    expanded.try_into().with_context(describe_error)
+    expanded.try_into().map_err(|error| TomlError::new(error, "")).with_context(describe_error)
 }
 
 fn expand_lists(value: &mut Value, settings_path: &Path) -> anyhow::Result<()> {

@@ -23,6 +23,7 @@ mod retention;
 mod service;
 mod size_limit;
 mod survey;
+mod time_bound;
 mod versions;
 
 pub use bodies::BodyId;

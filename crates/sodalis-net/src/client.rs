@@ -104,6 +104,13 @@ impl Client {
         }
     }
 
+    /// Keeps the [`TrustClock`] at or after `unix_millis`, which has provably passed.
+    pub fn bound_trust_clock(&self, unix_millis: u64) {
+        if let Some(clock) = self.transport.find_trust_clock() {
+            clock.set_lower_bound(unix_millis);
+        }
+    }
+
     /// See [`Transport::check_expiry`].
     pub fn check_expiry(&self) -> Result<(), ExpiredCertificate> {
         self.transport.check_expiry()

@@ -135,6 +135,7 @@ async fn poll_group(context: &NodeContext, group: GroupId) {
         let ledger =
             context.get_consortium().find_ledger_time(heads[0].next_epoch.max(heads[1].next_epoch));
         let report = TimeReport { source: Party::Group(group), millis_range, sent_at };
+        context.ledger.bound_trust_clock(&context.client, &context.get_consortium());
         let mut time = context.time.lock();
         time.add_report(report, context.host.get_unix_millis(), ledger);
         context.client.update_trust_clock(&time);

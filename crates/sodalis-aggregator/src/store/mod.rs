@@ -39,6 +39,9 @@ pub use shard::{CheckedShard, ShardMetadata, ShardRecord};
 
 use crate::context::NodeContext;
 
+/// How long a restarted node waits for its group's time before its own wall clock expires shares.
+const GROUP_TIME_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub struct ShareStore {
     context: Arc<NodeContext>,
     epochs: Mutex<BTreeMap<Epoch, Arc<EpochShares>>>,
@@ -158,8 +161,12 @@ impl ShareStore {
         let lifetime =
             Duration::from_millis(2 * timing.get_epoch_millis() + timing.vote_deadline_ms);
         let time_since_close = self.context.compute_time_since_close(shares.epoch);
+        let mut age = shares.get_age();
+        if time_since_close.is_ok() || age > GROUP_TIME_TIMEOUT {
+            age = age.saturating_add(self.files.get_age_at_start(shares.epoch));
+        }
         timing.clock == ClockKind::System
-            && shares.get_age() > lifetime
+            && age > lifetime
             && !time_since_close.is_ok_and(|it| it.as_millis() <= timing.vote_deadline_ms.into())
     }
 

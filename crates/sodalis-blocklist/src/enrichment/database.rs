@@ -1,7 +1,7 @@
 //! A MaxMind DB file with AS numbers, countries or both.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::net::IpAddr;
 use std::path::Path;
 
@@ -14,7 +14,7 @@ use super::{Asn, Country, Origin};
 /// The largest free database, DB-IP's of cities, has 130 MB.
 const MAX_DATABASE_BYTES: u64 = 1 << 30;
 const MAX_NAME_LENGTH: usize = 128;
-/// One of the first so many networks must have a known field.
+/// A database has a field if one of its first so many networks has it.
 const PROBED_NETWORK_COUNT: usize = 10_000;
 
 /// The paths of each field, in order of precedence: those of GeoLite2 and DB-IP, then IPinfo's.
@@ -36,7 +36,11 @@ const COUNTRY_PATHS: [&[&str]; 4] = [
 pub(super) type Record<'a> = LookupResult<'a, Vec<u8>>;
 
 /// It is held in memory, so an update of the file cannot disturb a lookup.
-pub(super) struct Database(Reader<Vec<u8>>);
+pub(super) struct Database {
+    reader: Reader<Vec<u8>>,
+    pub has_asns: bool,
+    pub has_countries: bool,
+}
 
 impl Database {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
@@ -44,19 +48,23 @@ impl Database {
         let bytes = read_unpacked(path).with_context(|| format!("cannot read {name}"))?;
         let reader = Reader::from_source(bytes)
             .with_context(|| format!("{name} is not a complete MaxMind DB (.mmdb) file"))?;
-        let has_known_field = (reader.networks(Default::default())?.take(PROBED_NETWORK_COUNT))
-            .any(|record| record.is_ok_and(|record| decode_record(&record) != Origin::default()));
+        let (mut has_asns, mut has_countries) = (false, false);
+        for record in reader.networks(Default::default())?.take(PROBED_NETWORK_COUNT).flatten() {
+            let Origin { asn, country, .. } = decode_record(&record);
+            has_asns |= asn.is_some();
+            has_countries |= country.is_some();
+        }
         ensure!(
-            has_known_field,
+            has_asns || has_countries,
             "{name}, of the type {:?}, has neither AS numbers nor country codes in the layout of \
              GeoLite2, DB-IP or IPinfo",
             reader.metadata().database_type
         );
-        Ok(Self(reader))
+        Ok(Self { reader, has_asns, has_countries })
     }
 
     pub fn find_record(&self, address: IpAddr) -> Option<Record<'_>> {
-        self.0.lookup(address).ok().filter(LookupResult::has_data)
+        self.reader.lookup(address).ok().filter(LookupResult::has_data)
     }
 }
 
@@ -64,15 +72,24 @@ impl Database {
 fn read_unpacked(path: &Path) -> anyhow::Result<Vec<u8>> {
     let (file, name) = (File::open(path)?, path.to_string_lossy().to_lowercase());
     if name.ends_with(".tar.gz") {
-        for entry in tar::Archive::new(GzDecoder::new(file)).entries()? {
-            let entry = entry?;
-            if entry.path_bytes().ends_with(b".mmdb") {
-                return read_bounded(entry);
-            }
-        }
-        anyhow::bail!("the archive has no .mmdb file");
+        let mut decoder = GzDecoder::new(file);
+        let bytes = extract_database(&mut decoder)?;
+        // The checksum follows the end of the archive.
+        let rest_bytes = io::copy(&mut decoder.take(MAX_DATABASE_BYTES + 1), &mut io::sink())?;
+        ensure!(rest_bytes <= MAX_DATABASE_BYTES, "it has over {MAX_DATABASE_BYTES} bytes");
+        return Ok(bytes);
     }
     if name.ends_with(".gz") { read_bounded(GzDecoder::new(file)) } else { read_bounded(file) }
+}
+
+fn extract_database(archive: impl Read) -> anyhow::Result<Vec<u8>> {
+    for entry in tar::Archive::new(archive).entries()? {
+        let entry = entry?;
+        if entry.path_bytes().ends_with(b".mmdb") {
+            return read_bounded(entry);
+        }
+    }
+    anyhow::bail!("the archive has no .mmdb file")
 }
 
 fn read_bounded(input: impl Read) -> anyhow::Result<Vec<u8>> {

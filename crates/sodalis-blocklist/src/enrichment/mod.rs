@@ -138,6 +138,14 @@ impl Enrichment {
         Ok(Self { settings: settings.clone(), databases, tags: TagIndex::new(lists) })
     }
 
+    pub fn has_asns(&self) -> bool {
+        self.databases.iter().any(|database| database.has_asns)
+    }
+
+    pub fn has_countries(&self) -> bool {
+        self.databases.iter().any(|database| database.has_countries)
+    }
+
     pub fn is_configured(&self) -> bool {
         !self.databases.is_empty() || !self.tags.lists.is_empty()
     }

@@ -267,6 +267,7 @@ paths:
     get:
       operationId: listAlarms
       summary: Entries that contradict this member's receipts, with the signed evidence
+      description: The `losses` of each submission are empty, and no entry contains a configuration.
       responses:
         "200":
           description: The alarms.
@@ -282,6 +283,9 @@ paths:
                       enum: [acknowledged_but_excluded, refused_but_included, foreign_submission]
                     submission: { $ref: "#/components/schemas/Submission" }
                     entry: { type: object }
+                    recorded_version:
+                      type: object
+                      description: Names the configuration version that `entry` records, as a result does.
         default: { $ref: "#/components/responses/error" }
   /v1/trends:
     get:

@@ -110,9 +110,11 @@ where
             exclude_tags: Vec::from_iter(query.exclude_tag),
             ..OutputPolicy::default()
         };
-        (policy.check_enrichment(
-            &Arc::<MaterializedViews>::from_ref(state).blocklist.get_policy().enrichment.settings,
-        ))
+        let enrichment =
+            &Arc::<MaterializedViews>::from_ref(state).blocklist.get_policy().enrichment;
+        (policy
+            .check_enrichment(&enrichment.settings)
+            .and_then(|()| policy.check_databases(enrichment)))
         .map_err(ApiError::from_invalid_request)?;
         Ok(Self(Filter { range: query.search, policy }, parse_pairs(other_pairs)?))
     }

@@ -9,7 +9,7 @@ use sodalis_protocol::Epoch;
 use sodalis_submitter::{SubmissionRecord, SubmissionState};
 
 use super::error::{ApiError, ApiResult};
-use crate::{AbstentionCause, Alarm, Gateway};
+use crate::{AbstentionCause, AlarmEvidence, Gateway};
 
 #[derive(Serialize)]
 pub struct SubmissionView {
@@ -37,6 +37,6 @@ pub async fn get_submission(
     Ok(Json(SubmissionView { state: record.get_state(), record }))
 }
 
-pub async fn list_alarms(State(gateway): State<Arc<Gateway>>) -> Json<Vec<Alarm>> {
-    Json(gateway.list_alarms())
+pub async fn list_alarms(State(gateway): State<Arc<Gateway>>) -> Json<Vec<AlarmEvidence>> {
+    Json(gateway.list_alarms().into_iter().map(AlarmEvidence::from).collect())
 }

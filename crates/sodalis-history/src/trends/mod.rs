@@ -132,7 +132,7 @@ fn count_findings(
     let mut counts = HashMap::from_iter(services.chain(vectors).filter(|&(_, count)| count > 0));
     counts.insert(Subject::ALL_SOURCES, sources.len() as u64);
     let mut as_names = HashMap::default();
-    if enrichment.settings.has_databases() {
+    if enrichment.has_asns() {
         let (mut find_origin, mut known_count) = (enrichment.create_lookup(), 0);
         for source in sources {
             if let Some(Origin { asn: Some(asn), as_name, .. }) = find_origin(source.prefix) {

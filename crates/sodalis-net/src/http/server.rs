@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{ConnectInfo, Request};
+use axum::http::StatusCode;
 use axum::middleware::map_request;
 use axum::serve::Listener;
 use axum::{Extension, Router};
@@ -34,7 +35,9 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves `router`. Its handlers can extract the client's address as [`ConnectInfo`].
 pub async fn accept_connections(mut listener: TcpListener, router: Router) -> Infallible {
-    let router = router.layer(map_request(async |request: Request| request.map(add_body_timeout)));
+    let router = router.layer(map_request(async |request: Request| {
+        check_head_size(&request).map(|()| request.map(add_body_timeout))
+    }));
     // The other half of the descriptors is for peers and files.
     let mut table = ConnectionTable::new(MAX_CONNECTION_COUNT.min(get_descriptor_limit() / 2));
     let mut builder = http1::Builder::new();
@@ -68,6 +71,17 @@ pub async fn accept_connections(mut listener: TcpListener, router: Router) -> In
                 () = connection.wait_for_eviction() => {}
             }
         });
+    }
+}
+
+/// Hyper checks its limit only after a read, which may exceed it by half.
+fn check_head_size(request: &Request) -> Result<(), StatusCode> {
+    let headers = request.headers().iter();
+    let byte_count = request.uri().path_and_query().map_or(0, |target| target.as_str().len())
+        + headers.map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>();
+    match byte_count {
+        ..=MAX_BUFFER_BYTES => Ok(()),
+        _ => Err(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
     }
 }
 
@@ -157,5 +171,19 @@ mod tests {
     async fn slow_body_that_never_stalls_is_served() {
         let parts = [HEAD, "\r\na", "b", "c", "d"];
         assert!(send_parts(start_server().await, &parts).await.ends_with("abcd"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn head_above_the_limit_is_refused() {
+        let address = start_server().await;
+        for (padding_bytes, expected_status) in [(32_000, "200"), (32_768, "431"), (45_000, "431")]
+        {
+            let request = format!("{HEAD}X-Padding: {}\r\n\r\nabcd", "a".repeat(padding_bytes));
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_all(request.as_bytes()).await.unwrap();
+            let mut status_line = [0; 12];
+            socket.read_exact(&mut status_line).await.unwrap();
+            assert_eq!(&status_line[9..], expected_status.as_bytes(), "{padding_bytes} bytes");
+        }
     }
 }

@@ -3,7 +3,11 @@
 //! It is the median of the wall clock, the wall clock at the start continued by the monotonic clock,
 //! and consortium time. So neither a step of the wall clock nor a false report disconnects a process,
 //! or makes an expired certificate valid. The wall clock applies until consortium time is known.
+//!
+//! It is never before the end of the ledger, so a start with a clock that has gone back revives no
+//! certificate that had expired by then.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,16 +19,29 @@ pub struct TrustClock {
     origin: Instant,
     /// The wall clock and consortium time at `origin`.
     origin_millis: Mutex<(u64, Option<u64>)>,
+    lower_bound_millis: AtomicU64,
 }
 
 impl Default for TrustClock {
     fn default() -> Self {
-        Self { origin: Instant::now(), origin_millis: Mutex::new((get_unix_millis(), None)) }
+        Self {
+            origin: Instant::now(),
+            origin_millis: Mutex::new((get_unix_millis(), None)),
+            lower_bound_millis: AtomicU64::new(0),
+        }
     }
 }
 
 impl TrustClock {
     pub fn get_unix_millis(&self) -> u64 {
+        self.compute_median_millis().max(self.lower_bound_millis.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_lower_bound(&self, unix_millis: u64) {
+        self.lower_bound_millis.store(unix_millis, Ordering::Relaxed);
+    }
+
+    fn compute_median_millis(&self) -> u64 {
         let (start, Some(consortium)) = *self.origin_millis.lock() else {
             return get_unix_millis();
         };

@@ -66,14 +66,14 @@ pub struct RecordedVersion {
 }
 
 impl RecordedVersion {
-    fn from_proposal(proposal: &Proposal) -> Self {
+    pub fn from_proposal(proposal: &Proposal) -> Self {
         Self {
             version: proposal.configuration.version,
             fingerprint: proposal.compute_fingerprint(),
         }
     }
 
-    fn find_proposal(self, consortium: &Consortium) -> Result<Arc<Proposal>, String> {
+    pub fn find_proposal(self, consortium: &Consortium) -> Result<Arc<Proposal>, String> {
         let mut versions = consortium.get_versions().iter();
         let version = versions.find(|it| it.configuration.version == self.version);
         let proposal = version.and_then(|version| version.find_entry()?.proposal);

@@ -247,3 +247,14 @@ fn endpoints_and_member_count_of_the_governing_version_outlast_a_pending_one() {
     assert_eq!(second.list_endpoints(GroupId::A, new.first_epoch), ["moved:1"]);
     assert_eq!([old, &new].map(|it| second.get_max_member_count(it.first_epoch)), [5, 4]);
 }
+
+/// Only a new proposal needs more contributors than reporters.
+#[test]
+#[should_panic(expected = "the result would name the reporters of every source")]
+fn epoch_with_as_many_contributors_as_min_reporters_is_withheld() {
+    let keys = TestConsortium::with_changes(5, |configuration| configuration.min_reporters = 5);
+    assert!(
+        !keys.create_manifest(TestConsortium::FIRST_EPOCH).is_evaluated(&keys.consortium),
+        "the result would name the reporters of every source"
+    );
+}

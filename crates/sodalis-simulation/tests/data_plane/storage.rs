@@ -387,6 +387,49 @@ fn node_without_a_majority_deletes_the_shares_of_an_epoch_that_has_ended() {
     }
 }
 
+#[test]
+fn restarts_do_not_extend_the_lifetime_of_shares() {
+    for (is_isolated, step_millis) in [(false, 0), (true, 0), (false, -3_600_000)] {
+        run_cluster_test(0, 3, async |cluster| {
+            cluster.upload_until_accepted(&cluster.create_submission(0, EPOCH), A).await;
+            sleep(Duration::from_millis(1_200)).await;
+            assert!(cluster.count_share_files("a1") > 0);
+            let mut machines = cluster.world.list_machines();
+            machines.retain(|it| is_isolated || it.identity.party != Party::Group(A));
+            machines.iter().for_each(|machine| machine.kill_process());
+            let machine = cluster.get_machine("a1");
+            machine.conditions.send_modify(|it| it.clock_offset_millis = step_millis);
+            for _ in 0..4 {
+                machine.kill_process();
+                machine.start_process();
+                sleep(Duration::from_secs(12)).await;
+            }
+            let file_count = cluster.count_share_files("a1");
+            assert_eq!(file_count, 0, "is_isolated={is_isolated}, step_millis={step_millis}");
+        });
+    }
+}
+
+#[test]
+fn restart_with_a_stepped_clock_keeps_the_shares_of_an_open_epoch() {
+    for step_millis in [-3_600_000, 3_600_000] {
+        run_cluster_test(0, 3, async |cluster| {
+            cluster.upload_until_accepted(&cluster.create_submission(0, EPOCH), A).await;
+            sleep(Duration::from_millis(1_200)).await;
+            let mut machines = cluster.world.list_machines();
+            machines.retain(|it| it.identity.party != Party::Group(A));
+            machines.iter().for_each(|machine| machine.kill_process());
+            let (machine, file_count) =
+                (cluster.get_machine("a1"), cluster.count_share_files("a1"));
+            machine.kill_process();
+            machine.conditions.send_modify(|it| it.clock_offset_millis = step_millis);
+            machine.start_process();
+            sleep(Duration::from_secs(10)).await;
+            assert!(file_count > 0 && cluster.count_share_files("a1") >= file_count);
+        });
+    }
+}
+
 /// Two of three groups that have endorsed a result can neither certify it nor justify a failure.
 #[test]
 fn group_that_stops_after_two_endorsements_delays_the_result_only_among_three_groups() {

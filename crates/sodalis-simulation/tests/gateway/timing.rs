@@ -204,3 +204,49 @@ fn gateway_announces_itself_when_asked() {
         );
     });
 }
+
+#[test]
+fn restarts_without_any_group_do_not_extend_the_lifetime_of_shares() {
+    for offset_millis in [0, HOUR_MILLIS, -HOUR_MILLIS] {
+        run_simulation(0, async |world| {
+            let stall = [("a", Behavior::Stall)];
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
+            let machine = fixture.get_machine("m01");
+            fixture.sleep_until(FIRST_EPOCH, 1000).await;
+            assert!(fixture.has_shares(FIRST_EPOCH));
+            world.list_machines().iter().for_each(|machine| machine.kill_process());
+            machine.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            for end_millis in [8_000, 15_000, 21_000] {
+                machine.kill_process();
+                machine.start_process();
+                fixture.sleep_until(FIRST_EPOCH, end_millis).await;
+            }
+            assert!(!fixture.has_shares(FIRST_EPOCH), "offset_millis={offset_millis}");
+        });
+    }
+}
+
+#[test]
+fn gateway_that_restarts_with_a_wrong_clock_and_reaches_the_groups_late_still_delivers() {
+    for offset_millis in [HOUR_MILLIS, -HOUR_MILLIS] {
+        run_simulation(0, async |world| {
+            let stall = [("a", Behavior::Stall)];
+            let fixture =
+                Fixture::start_servers(&world, |f| f.state.lock().behaviors.extend(stall));
+            let machine = fixture.get_machine("m01");
+            fixture.sleep_until(FIRST_EPOCH, 1000).await;
+            world.list_machines().iter().for_each(|machine| machine.kill_process());
+            fixture.state.lock().behaviors.clear();
+            machine.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+            machine.start_process();
+            fixture.sleep_until(FIRST_EPOCH, 5000).await;
+            for node in world.list_machines().iter().filter(|it| !Arc::ptr_eq(it, &machine)) {
+                node.start_process();
+            }
+            fixture.sleep_until(FIRST_EPOCH, 12_000).await;
+            let state = fixture.get_record(FIRST_EPOCH).await.get_state();
+            assert_eq!(state, SubmissionState::Acknowledged, "offset_millis={offset_millis}");
+        });
+    }
+}

@@ -194,7 +194,7 @@ impl ClusterDirectory {
         let Settings { min_reporters, timing, layout, detection } = specification.settings.clone();
         let initial =
             Configuration::create_initial(specification.first_epoch, groups, members.collect());
-        let min_contributors = initial.min_contributors.max(min_reporters);
+        let min_contributors = initial.min_contributors.max(min_reporters + 1);
         let configuration =
             Configuration { min_reporters, min_contributors, timing, layout, detection, ..initial };
         let signing_keys = PerGroup::from_fn(specification.groups, |group| {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
+use sodalis_detect::canonicalize_prefix;
 use sodalis_host::read_settings_file;
 use sodalis_net::tls::TrustStore;
 use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, Proposal};
@@ -15,6 +16,7 @@ use sodalis_sketch::LayoutPreset;
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
+use super::recommendations::recommend_min_contributors;
 
 /// The keys of [`Configuration`] that a settings file may set.
 const SETTINGS: [&str; 7] = [
@@ -161,8 +163,72 @@ pub fn check_proposal(proposal: &Proposal, parent: Option<&Configuration>) -> an
         "feature_level = {level}, expected at least {least_level}, because earlier releases cannot \
          read what a higher level has stored"
     );
+    check_guards(&proposal.configuration, parent)?;
     // A party that lists a copy of another party's authority would lock that party out.
     TrustStore::new(proposal.configuration.list_authorities())
         .context("the proposal's authorities are invalid")?;
     Ok(())
+}
+
+/// Refuses settings that defeat a guard. A history may have them, and must still verify.
+fn check_guards(proposed: &Configuration, parent: Option<&Configuration>) -> anyhow::Result<()> {
+    let Configuration { min_reporters, min_contributors, .. } = *proposed;
+    ensure!(
+        min_contributors > min_reporters,
+        "min_contributors = {min_contributors} must exceed min_reporters = {min_reporters}, because \
+         a result with that many contributors shows that each of them has reported every source; \
+         set min_contributors = {} in a --settings file",
+        recommend_min_contributors(min_reporters)
+    );
+    for (id, group) in proposed.groups.iter_by_group() {
+        // Only its operator can correct a group's networks, and that operator may be absent.
+        let previous = parent.and_then(|parent| parent.groups.get(id));
+        for network in &group.networks {
+            let canonical = canonicalize_prefix(*network);
+            ensure!(
+                canonical == *network || previous.is_some_and(|it| it.networks.contains(network)),
+                "the network {network} of group {id} is IPv4-mapped; write it as {canonical}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+
+    /// Returns the error for a successor that has `change`, and for one that inherits it.
+    fn check_change(change: impl Fn(&mut Configuration)) -> [Option<String>; 2] {
+        [TestConsortium::new(5), TestConsortium::with_changes(5, &change)].map(|keys| {
+            let parent = keys.consortium.get_latest();
+            let mut successor = parent.create_successor(parent.first_epoch + 100);
+            change(&mut successor);
+            check_proposal(&Proposal::new(successor), Some(parent)).err().map(|it| it.to_string())
+        })
+    }
+
+    #[test]
+    fn proposal_needs_more_contributors_than_reporters() {
+        for count in 5..=7 {
+            let check_counts =
+                |counts| check_change(|it| (it.min_reporters, it.min_contributors) = counts);
+            assert_eq!(check_counts((count, count + 1)), [None, None]);
+            for error in check_counts((count, count)) {
+                assert!(error.unwrap().contains("must exceed min_reporters"));
+            }
+        }
+    }
+
+    #[test]
+    fn proposal_cannot_add_a_mapped_network() {
+        for network in ["::ffff:0.0.0.0/96", "::ffff:45.1.2.0/120"] {
+            let [added, inherited] =
+                check_change(|it| it.groups.a.networks.push(network.parse().unwrap()));
+            assert!(added.unwrap().contains("is IPv4-mapped"));
+            assert_eq!(inherited, None);
+        }
+    }
 }

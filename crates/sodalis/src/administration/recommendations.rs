@@ -14,6 +14,11 @@ fn recommend_min_reporters(member_count: usize) -> usize {
     MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
 }
 
+/// With fewer contributors, a released source shows that well over half of them have reported it.
+pub fn recommend_min_contributors(min_reporters: usize) -> usize {
+    2 * min_reporters - 1
+}
+
 /// Returns a sentence for each setting of `configuration` that does not suit its number of members.
 pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
     let (member_count, mut recommendations) = (configuration.members.len(), Vec::new());
@@ -24,15 +29,24 @@ pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
         ));
     }
     let min_reporters = recommend_min_reporters(member_count);
+    let min_contributors =
+        recommend_min_contributors(min_reporters.max(configuration.min_reporters));
     if configuration.min_reporters < min_reporters {
         let mut settings = format!("min_reporters = {min_reporters}");
-        if configuration.min_contributors < min_reporters {
-            settings += &format!(" and min_contributors = {min_reporters}");
+        if configuration.min_contributors < min_contributors {
+            settings += &format!(" and min_contributors = {min_contributors}");
         }
         recommendations.push(format!(
             "with {member_count} members, set {settings} in a --settings file; {} members vote for \
              an innocent source too often by chance",
             configuration.min_reporters
+        ));
+    } else if configuration.min_contributors < min_contributors && min_contributors <= member_count
+    {
+        recommendations.push(format!(
+            "set min_contributors = {min_contributors} in a --settings file; a result with {} \
+             contributors shows that most of them have reported each source",
+            configuration.min_contributors
         ));
     }
     if member_count > MAX_DEFAULT_LAYOUT_MEMBER_COUNT
@@ -55,15 +69,16 @@ mod tests {
 
     #[test]
     fn only_settings_below_the_recommendation_are_named() {
-        let cases: [(_, _, _, &[&str]); 8] = [
+        let cases: [(_, _, _, &[&str]); 9] = [
             (4, 3, LayoutPreset::Default, &["every epoch is withheld"]),
             (5, 3, LayoutPreset::Default, &[]),
             (200, 3, LayoutPreset::Default, &[]),
             (201, 3, LayoutPreset::Default, &["min_reporters = 4"]),
             (400, 3, LayoutPreset::Default, &["min_reporters = 4"]),
-            (1000, 5, LayoutPreset::Default, &[]),
+            (6, 4, LayoutPreset::Default, &[]),
+            (1000, 5, LayoutPreset::Default, &["set min_contributors = 9"]),
             (1001, 5, LayoutPreset::Default, &["min_reporters = 6", "--layout large"]),
-            (2000, 5, LayoutPreset::Large, &["min_reporters = 6 and min_contributors = 6"]),
+            (2000, 5, LayoutPreset::Large, &["min_reporters = 6 and min_contributors = 11"]),
         ];
         let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();
         let member = configuration.members.values().next().unwrap().clone();

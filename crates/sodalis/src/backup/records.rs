@@ -7,11 +7,11 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
-use sodalis_gateway::Alarm;
+use sodalis_gateway::{Alarm, AlarmEvidence};
 use sodalis_host::{
     Disk, create_directory_durably, decode_json_file, ignore_not_found, write_json_file,
 };
-use sodalis_protocol::Epoch;
+use sodalis_protocol::{Consortium, Epoch};
 use sodalis_submitter::SubmissionRecord;
 use tempfile::NamedTempFile;
 
@@ -58,6 +58,7 @@ fn remove_superseded_records(output_directory: &Path) -> anyhow::Result<()> {
 /// `query` returns the response for a path.
 pub fn fetch_unsaved_records(
     disk: &dyn Disk,
+    consortium: &Consortium,
     epochs: Range<Epoch>,
     query: impl Fn(&str) -> anyhow::Result<Vec<u8>>,
 ) -> anyhow::Result<()> {
@@ -78,7 +79,8 @@ pub fn fetch_unsaved_records(
         }
     }
     disk.create_directory(ALARM_DIRECTORY)?;
-    for alarm in serde_json::from_slice::<Vec<Alarm>>(&query("/v1/alarms")?)? {
+    for evidence in serde_json::from_slice::<Vec<AlarmEvidence>>(&query("/v1/alarms")?)? {
+        let alarm = evidence.into_alarm(consortium)?;
         let path = format!("{ALARM_DIRECTORY}/{}.json", alarm.entry.epoch);
         if !is_saved(&path)? {
             write_json_file(disk, &path, &alarm)?;
@@ -143,6 +145,7 @@ fn copy_directory(
 mod tests {
     use sodalis_host::SystemDisk;
     use sodalis_protocol::Digest;
+    use sodalis_protocol::testing::TestConsortium;
     use sodalis_submitter::Inclusion;
 
     use super::*;
@@ -171,11 +174,12 @@ mod tests {
             "/v1/alarms" => Ok(b"[]".to_vec()),
             _ => anyhow::bail!("unavailable"),
         };
-        fetch_unsaved_records(&disk, Epoch(7)..Epoch(10), query).unwrap();
+        let consortium = TestConsortium::new(5).consortium;
+        fetch_unsaved_records(&disk, &consortium, Epoch(7)..Epoch(10), query).unwrap();
         assert_eq!(disk.list_directory(RECORD_DIRECTORY).unwrap(), ["8.json"]);
         let bytes = disk.read_file("submissions-v1/8.json").unwrap();
         assert_eq!(decode_json_file::<SubmissionRecord>(&bytes).unwrap(), final_record);
-        fetch_unsaved_records(&disk, Epoch(7)..Epoch(11), query).unwrap_err();
+        fetch_unsaved_records(&disk, &consortium, Epoch(7)..Epoch(11), query).unwrap_err();
     }
 
     #[test]

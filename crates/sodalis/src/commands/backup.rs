@@ -137,7 +137,7 @@ impl Backup {
             let first_epoch =
                 consortium.get_epoch_at(start_millis).max(consortium.get_genesis().next_epoch);
             let epochs = first_epoch..consortium.get_epoch_at(end_millis);
-            fetch_unsaved_records(&*self.host.get_disk(), epochs, query)?;
+            fetch_unsaved_records(&*self.host.get_disk(), consortium, epochs, query)?;
         }
         copy
     }

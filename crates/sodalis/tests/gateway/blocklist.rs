@@ -50,6 +50,19 @@ fn defaults_list_hosts_and_protect_infrastructure() {
 }
 
 #[test]
+fn mapped_network_of_a_group_protects_no_ipv4_address() {
+    let mut gateway = TestGateway::start_gateway("");
+    gateway.add_version(FIRST_EPOCH + 100, |configuration| {
+        let networks = ["::ffff:0.0.0.0/96", "12.0.0.0/24"].map(|it| it.parse::<ipnet::IpNet>());
+        configuration.groups.a.networks.extend(networks.map(Result::unwrap));
+    });
+    gateway.publish_sources(["11.0.0.1", "12.0.0.1"].map(create_scanner).into());
+    wait_until("only the host in the IPv4 network is protected", || {
+        (gateway.list_blocked() == ["11.0.0.1/32"]).then_some(())
+    });
+}
+
+#[test]
 fn prefixes_are_opt_in_and_never_cover_a_protected_address() {
     let gateway = TestGateway::start_gateway("blocklist.include_prefixes = true");
     gateway.publish_sources(["11.0.0.1", "198.41.0.5"].map(create_scanner).into());

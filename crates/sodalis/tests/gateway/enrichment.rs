@@ -215,3 +215,41 @@ fn policy_that_needs_a_missing_list_or_database_is_refused() {
         assert_contains(&format!("{error:#}"), expected);
     }
 }
+
+#[test]
+fn selection_by_a_field_that_no_database_has_is_refused() {
+    for (database, key, value, parameter, expected) in [
+        ("asn", "exclude_countries", "'DE'", "exclude_country=DE", "with country codes"),
+        ("asn", "countries", "'DE'", "country=DE", "with country codes"),
+        ("country", "exclude_asns", "64500", "exclude_asn=64500", "with AS numbers"),
+        ("country", "asns", "64500", "asn=64500", "with AS numbers"),
+    ] {
+        let settings = format!("enrichment.databases = '{database}.mmdb'\n");
+        let gateway = TestGateway::start_in(create_directory(), &settings);
+        let (status, body) = gateway.fetch_response(&format!("/v1/blocklist?{parameter}"));
+        assert!(status == 400 && body.contains(expected), "{status} {body}");
+        gateway.write_settings(&format!(
+            "{settings}[[blocklist.outputs]]\nformat = 'text'\npath = 'list'\n\
+             policy.{key} = [{value}]"
+        ));
+        assert_contains(&gateway.run_command("reload").unwrap_err(), expected);
+    }
+}
+
+#[test]
+fn compressed_database_with_a_wrong_or_missing_checksum_is_refused() {
+    let directory = create_directory();
+    let script = "seq 50000 >LICENSE && tar czf asn.tar.gz asn.mmdb LICENSE && gzip -k asn.mmdb";
+    capture_output(Command::new("sh").args(["-c", script]).current_dir(&*directory)).unwrap();
+    for name in ["asn.tar.gz", "asn.mmdb.gz"] {
+        let path = directory.path().join(name);
+        assert_eq!(describe_address(&path).unwrap(), "AS64500 Example Net");
+        let mut bytes = std::fs::read(&path).unwrap();
+        let checksum_index = bytes.len() - 8;
+        bytes[checksum_index] ^= 1;
+        for contents in [&bytes[..], &bytes[..checksum_index]] {
+            std::fs::write(&path, contents).unwrap();
+            assert_contains(&format!("{:#}", describe_address(&path).unwrap_err()), "cannot read");
+        }
+    }
+}

@@ -1,6 +1,14 @@
-//! The replacement of the API's tokens.
+//! The replacement of the API's tokens, and the secrets that their holders must not see.
 
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use sodalis_gateway::{Alarm, AlarmEvidence};
+use sodalis_host::{Disk, SystemDisk, write_json_file};
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Digest, LossCause};
+use sodalis_submitter::{Inclusion, SubmissionRecord, Violation};
+use tempfile::TempDir;
 
 use crate::support::*;
 
@@ -46,5 +54,58 @@ fn invalid_token_refuses_the_reload_and_an_unknown_one_cannot_request_it() {
         let request = ureq::post(format!("{}/v1/reload", gateway.url)).config().proxy(None).build();
         let error = request.header("X-Api-Key", token).send_empty().unwrap_err();
         assert!(matches!(error, ureq::Error::StatusCode(code) if code == expected), "{error}");
+    }
+}
+
+#[test]
+fn alarm_shows_neither_the_layout_key_nor_losses_and_still_verifies() {
+    let keys = TestConsortium::new(5);
+    let successor = keys.consortium.get_latest().create_successor(FIRST_EPOCH + 100);
+    let consortium = keys.record_version(successor).consortium;
+    let entry = consortium.get_versions()[1].find_entry().unwrap();
+    let submission = SubmissionRecord {
+        group_count: 3,
+        losses: [LossCause::SketchCapacity.into()].into(),
+        epoch: entry.epoch,
+        member: TestConsortium::get_member_name(0),
+        submission_id: Digest([3; 32]),
+        receipts: Default::default(),
+        inclusion: Some(Inclusion::Replaced),
+    };
+    let alarm = Alarm { violation: Violation::ForeignSubmission, submission, entry };
+    let directory = Arc::new(TempDir::new().unwrap());
+    let disk = SystemDisk::open_directory(&directory.path().join("data")).unwrap();
+    disk.create_directory("alarms-v1").unwrap();
+    write_json_file(&disk, &format!("alarms-v1/{}.json", alarm.entry.epoch), &alarm).unwrap();
+
+    let text = TestGateway::start_in(directory, "").fetch_text("/v1/alarms");
+    assert!(!text.contains("layout_key") && !text.contains("sketch_capacity"), "{text}");
+    let [evidence]: [AlarmEvidence; 1] = serde_json::from_str(&text).unwrap();
+    assert!(evidence.clone().into_alarm(&keys.consortium).is_err());
+    assert_eq!(evidence.into_alarm(&consortium).unwrap().entry, alarm.entry);
+}
+
+#[test]
+fn refused_reload_names_the_line_of_a_mistake_but_no_secret() {
+    let gateway = TestGateway::start_gateway("");
+    std::fs::write(gateway.get_path("list.txt"), "9.9.9.9\n").unwrap();
+    let url = "https://chat.invalid/hooks/SECRET";
+    for (settings, expected) in [
+        (format!("[[webhooks]]\nurl = {url}"), "at line"),
+        (format!("[[webhooks]]\nurl = \"{url}"), "at line"),
+        (format!("[[webhooks]]\nuri = '{url}'"), "unknown field `uri`"),
+        (format!("[[webhooks]]\nurl = '{url}'\nurl = '{url}'"), "duplicate key"),
+        (format!("[[webhooks]]\nurl = '{url}'\nformat = '{url}'"), "webhooks.format"),
+        (format!("[[webhooks]]\nurl = '{url}'\ntoken = 'SECRET'"), "unknown field `token`"),
+        (format!("webhooks = [{{ url = '{url}', start = 'soon' }}]"), "unknown variant `soon`"),
+        ("webhooks = ['chat.invalid/hooks/SECRET']".to_owned(), "invalid type: string"),
+        (format!("webhooks = '{url}'\ndetection.allowlist.file = 'list.txt'"), "webhooks"),
+    ] {
+        gateway.write_settings(&settings);
+        let request = ureq::post(format!("{}/v1/reload", gateway.url)).config().proxy(None).build();
+        request.header("X-Api-Key", &gateway.token).send_empty().unwrap_err();
+        let status = gateway.fetch_json("/v1/status");
+        let error = status["reload"]["error"].as_str().unwrap();
+        assert!(error.contains(expected) && !error.contains("SECRET"), "{settings}: {error}");
     }
 }

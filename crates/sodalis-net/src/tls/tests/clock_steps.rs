@@ -64,6 +64,21 @@ async fn backward_step_revives_no_certificate() {
 }
 
 #[tokio::test]
+async fn start_with_a_clock_before_the_lower_bound_revives_no_certificate() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let client = fixture.create_transport(&get_member(0));
+    let credentials = issue_credentials(&fixture.authorities[&SERVER]);
+    connect_to_server(&client, &credentials).await.unwrap();
+    Client::new(client.clone()).bound_trust_clock(get_unix_millis() + 800 * 86_400_000);
+    for _ in 0..2 {
+        let error = connect_to_server(&client, &credentials).await.err().unwrap();
+        assert!(error.to_string().contains("CertExpired"), "{error}");
+        // The clocks at the start and now still form a majority.
+        client.get_clock().report_offset(800);
+    }
+}
+
+#[tokio::test]
 async fn clock_that_is_corrected_before_the_first_handshake_expires_no_certificate() {
     let fixture = Fixture::start_servers(|_| {}).await;
     let client = fixture.create_transport(&get_member(0));
