@@ -22,6 +22,10 @@ also stands for one that compares epochs.
 Both are in the product. The first version of attempt 1 also counted the IPv6 /24s, which have repeated votes. A child ranks no higher than its parent, so the sender's
 20,000 votes lowered every source under its /24, and the reader still named 105.
 
+An independent model that tested the fix found a regression: in the large layout, it named 37% of 70,000 bots in 30 epochs, against 97% before. The vote cut had rotated only through its
+fresh ties, and now the released bots and the sparser networks won it in every epoch. So the adjustment pauses while the latest result shows that real sources overload several members.
+A sender who overloads three members of a large layout can cause that pause, and then names the sources of those three together.
+
 In the large layout, a shard has 768 IPv6 rows. The sender's /32s and /40s take three quarters, and the /48s get 96, which is fewer than the scanners of one weight class.
 The reservation of rows for lower levels would have to follow the weights. That is not tried yet.
 
@@ -36,7 +40,7 @@ These were rejected without a build:
 ## Cost
 
 - The adjustment took 0.9 ms for 4,000 sources, and 100 ms on one thread for a million, beside 160 ms for their sketch, on a loaded machine. That was before it handled runs of one network together.
-  The gateway also copies the report, which has about 56 MB then.
+  The gateway also copies the report, which has about 56 MB then. Both end with an outbreak's first result.
 - Under overload, a source in a crowded network that no recent result has released ranks lower than before.
 - Two new side channels are on the privacy page. No prober was built for them.
 

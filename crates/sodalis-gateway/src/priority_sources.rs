@@ -34,8 +34,7 @@ pub(super) async fn prioritize_sources(
         let mut updated = releases.lock().clone();
         for (Epoch(epoch), body) in epochs.into_iter().zip(bodies) {
             if let Some(body) = body.filter(|_| !updated.has_epoch(epoch)) {
-                Arc::make_mut(&mut updated)
-                    .add_result(epoch, Findings::list_sources_and_hosts(&body).ok()?);
+                Arc::make_mut(&mut updated).add_result(epoch, &body, &builder.layout).ok()?;
             }
         }
         builder.set_recent_releases(updated.clone());

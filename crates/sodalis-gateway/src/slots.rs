@@ -279,14 +279,7 @@ impl Gateway {
             let epoch = builder.epoch.0;
             let build = move || {
                 let baselines = &sink.gateway.count_baselines;
-                builder.build_parts(
-                    Arc::unwrap_or_clone(report),
-                    losses,
-                    &keyring,
-                    baselines,
-                    parallelism,
-                    &sink,
-                )
+                builder.build_parts(report, losses, &keyring, baselines, parallelism, &sink)
             };
             if let Err(error) = host.run_compute(build).await {
                 tracing::error!(epoch, %error, "cannot sign the submission");

@@ -48,7 +48,7 @@ pub struct SubmissionBuilder {
     /// The groups over which the upload's bytes are balanced.
     pub primaries: Triple,
     member: Name,
-    layout: Layout,
+    pub layout: Layout,
     /// The result of [`Self::set_priority_sources`].
     prioritized_layout: OnceLock<Layout>,
     /// The argument of [`Self::set_recent_releases`].
@@ -120,7 +120,7 @@ impl SubmissionBuilder {
     /// updates `baselines`.
     pub fn build_parts(
         &self,
-        mut report: Report,
+        mut report: Arc<Report>,
         mut losses: BTreeSet<Loss>,
         keyring: &Keyring,
         baselines: &Mutex<Arc<CountBaselines>>,

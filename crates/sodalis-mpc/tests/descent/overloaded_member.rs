@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -57,8 +58,7 @@ impl Scenario {
         }
         let mut releases = RecentReleases::default();
         if self.has_earlier_result {
-            let findings = self.merge_reports(1, &reports, &releases).encode_bytes();
-            releases.add_result(1, Findings::list_sources_and_hosts(&findings).unwrap());
+            self.merge_reports(1, &reports, &mut releases);
         }
         let (count, range) =
             if family == Family::Ipv4 { (200_000, 1 << 23) } else { (20_000, 1 << 28) };
@@ -75,17 +75,23 @@ impl Scenario {
             );
         }
         let mut attributed = BTreeSet::from_iter(scanners.iter().flatten().copied());
-        for source in self.merge_reports(2, &reports, &releases).sources {
+        for source in self.merge_reports(2, &reports, &mut releases).sources {
             source.hosts.iter().for_each(|host| _ = attributed.remove(&host.addr()));
         }
         [attributed, scanners.swap_remove(0)]
     }
 
-    fn merge_reports(self, epoch: u64, reports: &[Report], releases: &RecentReleases) -> Findings {
+    /// Also adds the result to `releases`.
+    fn merge_reports(
+        self,
+        epoch: u64,
+        reports: &[Report],
+        releases: &mut RecentReleases,
+    ) -> Findings {
         let layout =
             &Layout::new(&LayoutParameters::default().apply_preset(self.preset), &[1; 32], epoch);
         let build_sketch = |(report, member): (&Report, u8)| {
-            let (mut report, parallelism) = (report.clone(), Parallelism::SEQUENTIAL);
+            let (mut report, parallelism) = (Arc::new(report.clone()), Parallelism::SEQUENTIAL);
             let secrets = SecretLimits::new(layout, &[member; 32], Default::default());
             if self.adjusts_weights {
                 report.adjust_weights(releases, &secrets, parallelism);
@@ -94,7 +100,10 @@ impl Scenario {
             let build_shard = |shard| builder.build_shard_with_seed(shard, [member; 16]);
             Sketch { shards: (0..layout.get_shard_count()).map(build_shard).collect() }
         };
-        merge_plaintext(layout, &Vec::from_iter(reports.iter().zip(0..).map(build_sketch)), 3)
+        let findings =
+            merge_plaintext(layout, &Vec::from_iter(reports.iter().zip(0..).map(build_sketch)), 3);
+        releases.add_result(epoch, &findings.encode_bytes(), layout).unwrap();
+        findings
     }
 }
 
@@ -143,4 +152,33 @@ fn scattered_overload_shows_no_released_ipv6_source_in_the_large_layout() {
 #[should_panic(expected = "the result names sources of the overloaded member")]
 fn scattered_overload_shows_no_source_in_its_first_result() {
     assert_reader_fails(&SHAPES, true, false);
+}
+
+/// The large layout has votes for under half of these bots.
+#[test]
+fn adjusted_weights_name_as_much_of_a_large_botnet_as_the_counted_ones() {
+    let (mut rng, mut report) = (StdRng::seed_from_u64(1), Report::default());
+    for number in rand::seq::index::sample(&mut rng, 1 << 23, 70_000) {
+        let host = get_host(Family::Ipv4, number as u32);
+        report.add_host(host, 6 * RECORD_WEIGHT, Attributes::default());
+    }
+    let reports = vec![report; 3];
+    let [counted, adjusted] = [false, true].map(|adjusts_weights| {
+        let (family, preset) = SHAPES[1];
+        let scenario = Scenario {
+            family,
+            preset,
+            is_scattered: true,
+            has_earlier_result: false,
+            adjusts_weights,
+        };
+        let mut releases = RecentReleases::default();
+        let sources = (1..=12)
+            .flat_map(|epoch| scenario.merge_reports(epoch, &reports, &mut releases).sources);
+        BTreeSet::from_iter(sources.flat_map(|source| source.hosts)).len()
+    });
+    assert!(
+        counted > 45_000 && adjusted > counted * 95 / 100,
+        "{adjusted} against {counted} hosts"
+    );
 }

@@ -3,10 +3,14 @@
 //! A source with exactly `min_reporters` votes loses its hosts, or its release, if one of those members
 //! drops its row or vote. So whoever displaces that source at one member learns that the member reported it.
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
 
 use super::SecretLimits;
-use crate::{Family, Level, Parallelism, Prefix, Report};
+use crate::{
+    Family, FamilyLayout, Findings, FindingsError, Layout, Level, Parallelism, Prefix, Report,
+};
 
 /// A network may have this many votes at a level, including the secret offset, before their weights fall.
 const MAX_UNSCALED_COUNT: u32 = 64;
@@ -19,7 +23,7 @@ const FRESH_OFFSET_RANGE: u64 = 16;
 const RELEASE_FACTOR: f32 = 4096.0;
 /// The epochs for which a release raises a weight.
 const RELEASE_EPOCH_COUNT: u64 = 60;
-/// About 21,000 IPv4 sources with one host each, which leaves room for new ones in the large layout.
+/// About 21,000 IPv4 sources with one host each.
 const MAX_RELEASED_PREFIX_COUNT: usize = 1 << 16;
 
 /// The prefixes that recent results have released, with the last epoch of each. They are public.
@@ -27,6 +31,9 @@ const MAX_RELEASED_PREFIX_COUNT: usize = 1 << 16;
 pub struct RecentReleases {
     epochs: HashMap<Prefix, u64>,
     last_epoch: Option<u64>,
+    /// Whether the last result shows that real sources overload several members. Those must take turns,
+    /// and adjusted weights would select the same ones in every epoch.
+    has_outbreak: bool,
 }
 
 impl RecentReleases {
@@ -34,9 +41,30 @@ impl RecentReleases {
         self.last_epoch >= Some(epoch)
     }
 
-    /// Adds the sources and hosts that the result of `epoch` has released. Its new prefixes are added only
-    /// if they all fit, so that a large botnet does not compete with the earlier releases.
-    pub fn add_result(&mut self, epoch: u64, prefixes: impl IntoIterator<Item = Prefix>) {
+    /// Adds the valid encoded `findings` of `epoch`.
+    pub fn add_result(
+        &mut self,
+        epoch: u64,
+        findings: &[u8],
+        layout: &Layout,
+    ) -> Result<(), FindingsError> {
+        let (prefixes, is_incomplete) = Findings::list_sources_and_hosts(findings)?;
+        // Beyond a compact root's votes, the members agree on few sources, so the result stays small.
+        let is_full = |family: &FamilyLayout| {
+            let is_source =
+                |it: &&Prefix| it.level.is_source() && it.level.get_family() == family.family;
+            family.has_compact_root()
+                || prefixes.iter().filter(is_source).count()
+                    > family.row_capacity * family.shard_count
+        };
+        self.has_outbreak = is_incomplete && layout.families.iter().any(is_full);
+        self.add_prefixes(epoch, prefixes);
+        Ok(())
+    }
+
+    /// Adds the new `prefixes` only if they all fit, so that a large botnet does not compete with the
+    /// earlier releases.
+    fn add_prefixes(&mut self, epoch: u64, prefixes: impl IntoIterator<Item = Prefix>) {
         self.epochs.retain(|_, released| epoch.saturating_sub(*released) < RELEASE_EPOCH_COUNT);
         let (mut new_prefixes, free_count) =
             (HashSet::default(), MAX_RELEASED_PREFIX_COUNT - self.epochs.len());
@@ -69,12 +97,15 @@ impl Report {
     /// Lowers the weights in networks with many votes, and raises those of `releases`. The weights only
     /// decide what is dropped beyond a capacity.
     pub fn adjust_weights(
-        &mut self,
+        self: &mut Arc<Self>,
         releases: &RecentReleases,
         secrets: &SecretLimits,
         parallelism: Parallelism,
     ) {
-        let levels = Vec::from_iter(self.list_levels_mut());
+        if releases.has_outbreak {
+            return;
+        }
+        let levels = Vec::from_iter(Arc::make_mut(self).list_levels_mut());
         parallelism.map_tasks(levels.into_iter(), |(level, chunks)| {
             let network_length = get_network_length(level.get_family());
             let get_network = |high_word: &u32| high_word >> (32 - network_length);
@@ -134,10 +165,10 @@ mod tests {
     #[test]
     fn oversized_result_renews_the_earlier_releases_and_adds_none() {
         let mut releases = RecentReleases::default();
-        releases.add_result(0, list_sources(0..20));
-        releases.add_result(RELEASE_EPOCH_COUNT - 1, list_sources(10..1_000_000));
+        releases.add_prefixes(0, list_sources(0..20));
+        releases.add_prefixes(RELEASE_EPOCH_COUNT - 1, list_sources(10..1_000_000));
         assert_eq!(releases.epochs.len(), 20);
-        releases.add_result(RELEASE_EPOCH_COUNT, []);
+        releases.add_prefixes(RELEASE_EPOCH_COUNT, []);
         assert_eq!(HashSet::from_iter(releases.epochs.into_keys()), list_sources(10..20).collect());
     }
 }

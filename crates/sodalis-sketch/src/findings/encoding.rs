@@ -148,12 +148,15 @@ impl Findings {
         Ok(findings)
     }
 
-    /// Returns the prefixes of the sources and of the hosts in valid encoded findings.
-    pub fn list_sources_and_hosts(bytes: &[u8]) -> Result<Vec<Prefix>, FindingsError> {
+    /// Returns the prefixes of the sources and of the hosts in valid encoded findings, and `incomplete_reports`.
+    pub(crate) fn list_sources_and_hosts(
+        bytes: &[u8],
+    ) -> Result<(Vec<Prefix>, bool), FindingsError> {
         let columns = Columns::decode_bytes(bytes)?;
         let sources = columns.list_sources(|_, host_count| host_count > 0);
         let hosts = sources.into_iter().flat_map(|it| it.hosts).filter_map(Prefix::from_network);
-        Ok(columns.list_source_bits().map(|(prefix, _)| prefix).chain(hosts).collect())
+        let prefixes = columns.list_source_bits().map(|(prefix, _)| prefix).chain(hosts).collect();
+        Ok((prefixes, matches!(&columns, Columns::Version2(it) if it.has_incomplete_reports())))
     }
 
     /// Returns the sources that the valid encoded findings `latest` have, and `previous` lack, and for

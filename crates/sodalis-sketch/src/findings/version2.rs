@@ -105,6 +105,10 @@ impl Columns {
         }
     }
 
+    pub fn has_incomplete_reports(&self) -> bool {
+        Activity::from_summary(self.trailer.activity_summary).incomplete_reports
+    }
+
     pub fn into_reflection_ports(self) -> Vec<u16> {
         self.trailer.reflection_ports
     }
