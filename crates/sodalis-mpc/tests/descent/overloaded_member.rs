@@ -74,6 +74,14 @@ impl Scenario {
                 Attributes::default(),
             );
         }
+        if self.is_scattered && self.has_earlier_result {
+            // The sender also fills the networks of the released scanners.
+            for host in (0..1 << 16).map(|number| get_host(family, number)) {
+                if scanners.iter().all(|it| !it.contains(&host)) {
+                    reports[0].add_host(host, 6 * RECORD_WEIGHT, Attributes::default());
+                }
+            }
+        }
         let mut attributed = BTreeSet::from_iter(scanners.iter().flatten().copied());
         for source in self.merge_reports(2, &reports, &mut releases).sources {
             source.hosts.iter().for_each(|host| _ = attributed.remove(&host.addr()));

@@ -30,6 +30,8 @@ const MAX_RELEASED_PREFIX_COUNT: usize = 1 << 16;
 #[derive(Clone, Default)]
 pub struct RecentReleases {
     epochs: HashMap<Prefix, u64>,
+    /// The number of those prefixes in each network.
+    network_counts: HashMap<(Level, u32), u32>,
     last_epoch: Option<u64>,
     /// Whether the last result shows that real sources overload several members. Those must take turns,
     /// and adjusted weights would select the same ones in every epoch.
@@ -81,7 +83,17 @@ impl RecentReleases {
         if new_prefixes.len() <= free_count {
             self.epochs.extend(new_prefixes.into_iter().map(|prefix| (prefix, epoch)));
         }
+        self.network_counts.clear();
+        for &prefix in self.epochs.keys() {
+            *self.network_counts.entry(get_network_key(prefix)).or_default() += 1;
+        }
         self.last_epoch = Some(epoch);
+    }
+
+    /// Only released neighbours lower the factor of a released prefix. A sender could forge the others.
+    fn find_factor(&self, prefix: Prefix) -> Option<f32> {
+        (self.epochs.contains_key(&prefix))
+            .then(|| RELEASE_FACTOR * compute_factor(self.network_counts[&get_network_key(prefix)]))
     }
 }
 
@@ -91,6 +103,11 @@ fn get_network_length(family: Family) -> u8 {
         Family::Ipv4 => 12,
         Family::Ipv6 => 29,
     }
+}
+
+fn get_network_key(Prefix { level, index }: Prefix) -> (Level, u32) {
+    let shift = level.get_length().saturating_sub(get_network_length(level.get_family()));
+    (level, (index >> shift) as u32)
 }
 
 impl Report {
@@ -124,8 +141,7 @@ impl Report {
                     let factor = factors.get(&get_network(&run[0])).copied().unwrap_or(1.0);
                     for position in end..end + run.len() {
                         let prefix = Prefix { level, index: chunk.get_index(position) };
-                        let is_released = releases.epochs.contains_key(&prefix);
-                        let factor = if is_released { factor * RELEASE_FACTOR } else { factor };
+                        let factor = releases.find_factor(prefix).unwrap_or(factor);
                         let weight = &mut chunk.weights[position];
                         *weight = (f64::from(*weight) * f64::from(factor)) as u32;
                     }
@@ -136,22 +152,27 @@ impl Report {
     }
 }
 
-/// Returns the factor of each network whose weights fall. It falls with the square of the network's
-/// count, so the traffic that displaces other networks' votes grows with the cube.
+/// Returns the factor of a network with `count` votes. It falls with the square, so the traffic that
+/// displaces other networks' votes grows with the cube.
+fn compute_factor(count: u32) -> f32 {
+    (MAX_UNSCALED_COUNT as f32 / count as f32).min(1.0).powi(2)
+}
+
+/// Returns the factor of each network whose weights fall.
 fn compute_factors(
     level: Level,
     counts: HashMap<u32, u32>,
     secrets: &SecretLimits,
 ) -> HashMap<u32, f32> {
     let [constant, fresh] = secrets.create_network_hashers();
-    let compute_factor = |(network, count): (u32, u32)| {
+    let find_factor = |(network, count): (u32, u32)| {
         let key = (level as u64) << 32 | u64::from(network);
         let offset = constant.hash_value(key) % CONSTANT_OFFSET_RANGE
             + fresh.hash_value(key) % FRESH_OFFSET_RANGE;
-        let ratio = MAX_UNSCALED_COUNT as f32 / (count as f32 + offset as f32);
-        (ratio < 1.0).then_some((network, ratio * ratio))
+        let factor = compute_factor(count.saturating_add(offset as u32));
+        (factor < 1.0).then_some((network, factor))
     };
-    counts.into_iter().filter_map(compute_factor).collect()
+    counts.into_iter().filter_map(find_factor).collect()
 }
 
 #[cfg(test)]

@@ -128,6 +128,23 @@ fn alert_of_a_flood_that_ends_across_a_restart_is_resolved() {
 }
 
 #[test]
+fn alert_that_has_never_fired_is_not_resolved() {
+    let posts = Arc::new(Mutex::new(Vec::new()));
+    let shared_posts = posts.clone();
+    let receive = async move |body: String| shared_posts.lock().unwrap().push(body);
+    let routes = axum::routing::get(async || "[]").post(receive);
+    let server = HttpServer::start_router(axum::Router::new().route("/api/v2/alerts", routes));
+    let settings = format!("[[webhooks]]\nformat = 'alertmanager'\nurl = '{}'", server.url);
+    let gateway = TestGateway::start_gateway(&settings);
+    // A process knows every flood after 8 epochs.
+    wait_until("the gateway has posted after 12 epochs", || {
+        gateway.run_epoch(&[], None);
+        (posts.lock().unwrap().len() > 12).then_some(())
+    });
+    assert_eq!(posts.lock().unwrap().iter().find(|body| *body != "[]"), None);
+}
+
+#[test]
 fn rsyslog_receives_every_event_with_its_type_and_severity() {
     let Some(_) = find_program("rsyslogd") else { return };
     let directory = TempDir::new().unwrap();

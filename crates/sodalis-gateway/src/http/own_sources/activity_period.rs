@@ -33,13 +33,15 @@ impl OwnHost {
         // A row without kinds may be that of any rule.
         let select_seconds =
             |kind, seconds| if kinds.is_empty() || kinds.contains_flag(kind) { seconds } else { 0 };
-        let hold_seconds = select_seconds(Kind::Flood, rules.flood_window_seconds)
-            .max(rules.vote_lifetime_seconds);
+        let flood_seconds = select_seconds(Kind::Flood, rules.flood_window_seconds);
         let slow_seconds = select_seconds(Kind::SlowScan, rules.slow_scan_window_seconds);
+        // The lifetime also repeats the last vote of each window.
+        let [hold_seconds, window_seconds] = [flood_seconds, flood_seconds.max(slow_seconds)]
+            .map(|it| it + rules.vote_lifetime_seconds);
         let [epoch, hold, max_age] = [
             epoch_seconds,
             hold_seconds.into(),
-            u64::from(hold_seconds.max(slow_seconds) + MAX_EXPORT_DELAY_SECONDS) + epoch_seconds,
+            u64::from(window_seconds + MAX_EXPORT_DELAY_SECONDS) + epoch_seconds,
         ]
         .map(|seconds| SignedDuration::from_secs(seconds as i64));
         let last_start = releases.last_seen - epoch;
@@ -50,5 +52,31 @@ impl OwnHost {
                 + epoch,
             min_reporters: configuration.min_reporters,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use sodalis_blocklist::Evidence;
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn vote_lifetime_adds_to_the_flood_window() {
+        let keys = TestConsortium::with_changes(5, |it| it.detection.vote_lifetime_seconds = 600);
+        let evidence =
+            Evidence { kinds: [Kind::Flood].into_iter().collect(), ..Evidence::default() };
+        let [first_seen, last_seen] = [1000, 2000].map(|it| Timestamp::from_second(it).unwrap());
+        let row = json!({
+            "prefix": "45.0.0.1/32", "first_seen": first_seen, "last_seen": last_seen,
+            "first_epoch": 100, "last_epoch": 199, "epoch_count": 100, "evidence": evidence,
+        });
+        let host = OwnHost::new(serde_json::from_str(&row.to_string()).unwrap(), &keys.consortium);
+        assert_eq!(
+            [host.last_active_after, host.estimated_time].map(|it| it.as_second()),
+            [1170, 1350]
+        );
     }
 }

@@ -50,7 +50,8 @@ impl Alertmanager {
         let mut inherited =
             Vec::from_iter(self.list_kinds().map(|it| it.create_alert(context, json!({}))));
         loop {
-            if context.own_floods.is_complete() {
+            if context.own_floods.is_complete() && !inherited.is_empty() {
+                self.retain_active_alerts(context, &mut inherited).await;
                 posted.append(&mut inherited);
             }
             let firing = self.list_alerts(context);
@@ -77,6 +78,16 @@ impl Alertmanager {
                     sleep(RETRY_DELAY.max(refusal.retry_after)).await;
                 }
             }
+        }
+    }
+
+    /// Alertmanager would announce the end of an alert that has never fired. If it does not answer, all
+    /// `alerts` stay, because one that keeps firing would hide the next flood.
+    async fn retain_active_alerts(&self, context: &ReceiverContext<'_>, alerts: &mut Vec<Value>) {
+        let (endpoint, filter) =
+            (self.endpoint.clone(), format!("member=\"{}\"", context.gateway.member));
+        if let Ok(active) = send_on_thread(move || endpoint.fetch_list(("filter", &filter))).await {
+            alerts.retain(|alert| active.iter().any(|it| it["labels"] == alert["labels"]));
         }
     }
 

@@ -1,4 +1,4 @@
-//! Posts JSON to a URL.
+//! Exchanges JSON with a URL.
 
 use std::io::ErrorKind;
 use std::time::{Duration, SystemTime};
@@ -32,11 +32,20 @@ impl HttpEndpoint {
         })
     }
 
-    pub fn post_body(&self, body: String) -> Result<(), Refusal> {
-        let mut request = self.agent.post(&self.url).content_type("application/json");
-        if let Some(token) = &self.token {
-            request = request.header(header::AUTHORIZATION, token.format_authorization());
+    fn add_token<T>(&self, request: ureq::RequestBuilder<T>) -> ureq::RequestBuilder<T> {
+        match &self.token {
+            Some(token) => request.header(header::AUTHORIZATION, token.format_authorization()),
+            None => request,
         }
+    }
+
+    pub fn fetch_list(&self, query: (&str, &str)) -> Result<Vec<serde_json::Value>, Refusal> {
+        let response = self.add_token(self.agent.get(&self.url).query(query.0, query.1)).call();
+        response.and_then(|mut it| it.body_mut().read_json()).map_err(Refusal::from_cause)
+    }
+
+    pub fn post_body(&self, body: String) -> Result<(), Refusal> {
+        let request = self.add_token(self.agent.post(&self.url).content_type("application/json"));
         let response = request.send(body).map_err(|error| Refusal {
             cause: format!("the request failed: {error}"),
             may_be_too_large: match error {

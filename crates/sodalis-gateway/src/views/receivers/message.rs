@@ -32,9 +32,9 @@ impl Refusal {
 }
 
 /// Runs `send` on a thread of its own, because a slow receiver must not occupy the blocking pool.
-pub async fn send_on_thread(
-    send: impl FnOnce() -> Result<(), Refusal> + Send + 'static,
-) -> Result<(), Refusal> {
+pub async fn send_on_thread<T: Send + 'static>(
+    send: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
     let (sender, outcome) = oneshot::channel();
     std::thread::Builder::new().spawn(move || sender.send(send())).map_err(Refusal::from_cause)?;
     outcome.await.map_err(Refusal::from_cause)?
