@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::context::NodeContext;
-use crate::control::{create_confirmed_clock, found_when_available, start_control_plane};
+use crate::control::{found_when_available, start_control_plane};
 use crate::evaluation::{Evaluation, SessionId, start_evaluation};
 use crate::ingest::start_ingest;
 use crate::observations::Liveness;
@@ -63,18 +63,11 @@ impl Node {
         ledger.bound_trust_clock(&client, &consortium.borrow());
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
-        let clock = create_confirmed_clock(group, host.clone(), client.clone(), consortium.clone());
         // Heartbeats wait behind the uploads in the nodes' links.
         replica.timeouts.election +=
             compute_load_allowance(consortium.borrow().get_latest().members.len()) / 2;
-        let replica = Replica::start_raft(
-            host.clone(),
-            client.clone(),
-            router,
-            replica,
-            initial_state,
-            clock,
-        )?;
+        let replica =
+            Replica::start_raft(host.clone(), client.clone(), router, replica, initial_state)?;
         let liveness = Liveness::new(consortium.borrow().get_groups());
         let context = Arc::new(NodeContext {
             group,

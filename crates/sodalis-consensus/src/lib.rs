@@ -28,7 +28,6 @@ use serde::de::DeserializeOwned;
 use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
-pub use node::ConfirmedClock;
 pub use replica::{ProposeError, Replica};
 pub use status::{GroupNode, ReplicaStatus};
 

@@ -13,11 +13,6 @@ use crate::messages::LogReport;
 use crate::network::Network;
 use crate::storage::{AppliedState, LogStore};
 use crate::{ReplicaConfig, ReplicaStatus, StateMachine};
-use futures::future::BoxFuture;
-
-/// Returns the Unix time in milliseconds if sources outside the group confirm it. Without that, a
-/// majority does not restart while a voter is absent.
-pub type ConfirmedClock = Arc<dyn Fn() -> BoxFuture<'static, Option<u64>> + Send + Sync>;
 
 pub struct Node<S: StateMachine> {
     pub host: Arc<dyn Host>,

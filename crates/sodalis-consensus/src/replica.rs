@@ -24,7 +24,7 @@ use crate::runner::run_instances;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
 use crate::types::{EncodedRecords, NodeId};
-use crate::{ConfigError, ConfirmedClock, ReplicaConfig, ReplicaStatus, StateMachine};
+use crate::{ConfigError, ReplicaConfig, ReplicaStatus, StateMachine};
 
 /// One node's copy of the replicated state. Clones refer to the same replica, which stops
 /// when the last one is dropped.
@@ -54,7 +54,6 @@ impl<S: StateMachine> Replica<S> {
         router: &mut Router,
         config: ReplicaConfig,
         initial_state: S,
-        _confirmed_clock: ConfirmedClock,
     ) -> Result<Self, ConfigError> {
         config.validate_fields()?;
         let (config, initial_state) = (Arc::new(config), Arc::new(initial_state));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sodalis_consensus::{ConfirmedClock, Replica, ReplicaConfig, StateMachine, Timeouts};
+use sodalis_consensus::{Replica, ReplicaConfig, StateMachine, Timeouts};
 use sodalis_net::Caller;
 use sodalis_protocol::{GroupId, Name, Party};
 use tokio::time::sleep;
@@ -49,7 +49,6 @@ struct Observations {
     replicas: Mutex<BTreeMap<Name, Weak<Replica<History>>>>,
     /// The longest history that any replica has shown.
     longest_history: Mutex<Arc<History>>,
-    is_time_confirmed: AtomicBool,
     may_lose_records: AtomicBool,
 }
 
@@ -72,11 +71,6 @@ impl RaftGroup {
             machines: names.into_iter().map(add_machine).collect(),
             observed,
         }
-    }
-
-    /// Lets a majority restart while the other voters are absent. An old disk can then lose records.
-    pub fn confirm_time(&self) {
-        self.observed.is_time_confirmed.store(true, Ordering::Relaxed);
     }
 
     /// Starts every stopped process, and waits until all have caught up.
@@ -192,18 +186,12 @@ async fn run_replica(
     let config = create_replica_config(machine, voters);
     let length_at_start = observed.longest_history.lock().0.len();
     let mut router = process.create_router();
-    let (world, observations) = (machine.world.clone(), observed.clone());
-    let clock: ConfirmedClock = Arc::new(move || {
-        let is_confirmed = observations.is_time_confirmed.load(Ordering::Relaxed);
-        Box::pin(std::future::ready(is_confirmed.then(|| world.get_unix_millis())))
-    });
     let replica = Replica::start_raft(
         process.clone(),
         process.create_client(),
         &mut router,
         config,
         History::default(),
-        clock,
     )
     .expect("the configuration is valid");
     process.serve_requests(router);
@@ -240,11 +228,10 @@ pub async fn run_raft_scenario(world: World) {
     group.check_recovery().await;
 }
 
-/// Any number of machines lose data, and a majority may restart without the other voters. Records may
-/// be lost, but all replicas must agree and commit again afterwards.
+/// Any number of machines lose data. Records may be lost,
+/// but all replicas must agree and commit again afterwards.
 pub async fn run_raft_data_loss(world: World) {
     let group = RaftGroup::new(&world, world.draw_item(&[3, 3, 5]), world.draw_number(0..=2));
-    group.confirm_time();
     group.observed.may_lose_records.store(true, Ordering::Relaxed);
     group.machines.iter().for_each(Machine::start_process);
     tokio::select! {

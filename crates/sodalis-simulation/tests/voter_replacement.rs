@@ -22,14 +22,7 @@ fn start_replacement(group: &RaftGroup, voters: BTreeMap<Name, String>) -> Arc<M
         async move {
             let (client, mut router) = (process.create_client(), process.create_router());
             let state = History::default();
-            let replica = Replica::start_raft(
-                process.clone(),
-                client,
-                &mut router,
-                config,
-                state,
-                Arc::new(|| Box::pin(std::future::ready(None))),
-            );
+            let replica = Replica::start_raft(process.clone(), client, &mut router, config, state);
             process.serve_requests(router);
             let replica = replica.unwrap();
             replica.watch_status().wait_for(|status| status.is_caught_up).await.unwrap();

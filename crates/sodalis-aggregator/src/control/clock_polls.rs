@@ -1,29 +1,24 @@
-//! Collects the groups' times for this node's estimator, and for a restart of its replica.
+//! Collects the groups' times for this node's estimator.
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use sodalis_consensus::ConfirmedClock;
-use sodalis_host::Host;
 use sodalis_net::time::{ClockAccuracy, LocalTime, TimeReport};
 use sodalis_net::timeouts::{
     CLOCK_POLL_INTERVAL, IDLE_CLOCK_POLL_INTERVAL, PROBE_INTERVAL, PROBE_TIMEOUT,
 };
-use sodalis_net::{CallError, Caller, Client};
+use sodalis_net::{CallError, Caller};
 use sodalis_protocol::config::ClockKind;
 use sodalis_protocol::member_api::GetGroupStatus;
-use sodalis_protocol::restart::confirm_time;
 use sodalis_protocol::rpc::{Access, Rpc};
-use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use sodalis_protocol::{GroupId, GroupSet, Party};
+use tokio::time::sleep;
 
 use crate::context::{NodeContext, create_peer};
 
-/// Asks a node for the Unix milliseconds of its wall clock. Unlike [`GetGroupStatus`], it needs no
-/// majority in that node's group, so all groups can restart at once.
+/// Asks a node for the Unix milliseconds of its wall clock. Only nodes of release 0.4.0 call it, when
+/// they restart.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetWallTime;
 
@@ -39,48 +34,6 @@ pub async fn get_wall_time(
     _: GetWallTime,
 ) -> Result<u64, CallError> {
     Ok(context.host.get_unix_millis())
-}
-
-/// Returns the clock with which most voters of `own_group` restart while the others are absent.
-pub fn create_confirmed_clock(
-    own_group: GroupId,
-    host: Arc<dyn Host>,
-    client: Client,
-    consortium: watch::Receiver<Arc<Consortium>>,
-) -> ConfirmedClock {
-    Arc::new(move || {
-        let (client, consortium) = (client.clone(), consortium.borrow().clone());
-        query_confirmed_time(own_group, host.get_unix_millis(), client, consortium).boxed()
-    })
-}
-
-async fn query_confirmed_time(
-    own_group: GroupId,
-    own_millis: u64,
-    client: Client,
-    consortium: Arc<Consortium>,
-) -> Option<u64> {
-    let start_time = Instant::now();
-    let get_elapsed_millis = || start_time.elapsed().as_millis() as u64;
-    // Returns the node's time at `start_time`.
-    let query_node = async |peer| {
-        let millis = client.call_rpc(&peer, &GetWallTime, CLOCK_POLL_INTERVAL).await.ok()?;
-        millis.checked_sub(get_elapsed_millis())
-    };
-    let query_group = async |group| {
-        let endpoints = consortium.list_endpoints(group, consortium.get_epoch_at(own_millis));
-        let queries = endpoints.into_iter().map(|address| query_node(create_peer(group, address)));
-        let mut times = Vec::from_iter(join_all(queries).await.into_iter().flatten());
-        times.sort_unstable();
-        times.get(times.len() / 2).copied()
-    };
-    let groups = consortium
-        .get_configuration(consortium.get_epoch_at(own_millis))
-        .get_groups()
-        .with(own_group);
-    let times = join_all(groups.without(own_group).into_iter().map(query_group)).await;
-    confirm_time(times.into_iter().flatten().chain([own_millis]), groups)?
-        .checked_add(get_elapsed_millis())
 }
 
 /// Returns the bounds on the time that the wall clocks of most of this group's voters have passed.

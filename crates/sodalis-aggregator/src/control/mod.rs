@@ -32,7 +32,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use administration::{ChangeNodes, ListDegradedPaths, SetMaintenance};
-pub use clock_polls::{GetWallTime, create_confirmed_clock};
+pub use clock_polls::GetWallTime;
 pub use founding::{FoundGroup, found_when_available};
 pub use ledger_sync::PublishEntries;
 pub use recovery::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};

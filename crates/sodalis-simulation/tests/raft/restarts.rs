@@ -63,7 +63,6 @@ fn restarted_voter_waits_for_the_absent_ones_and_loses_nothing() {
 fn voter_with_an_old_disk_loses_no_record_while_another_is_down() {
     run_simulation(0, async |world| {
         let group = &RaftGroup::new(&world, 3, 0);
-        group.confirm_time();
         group.check_recovery().await;
         let backups = back_up_disks(group, 1);
         let set_blocked = |is_blocked| {
@@ -88,7 +87,6 @@ fn voter_with_an_old_disk_loses_no_record_while_another_is_down() {
 #[test]
 fn voter_without_a_log_does_not_restart_the_group_without_the_third() {
     check_group(3, 0, async |group, leader| {
-        group.confirm_time();
         group.machines[leader].cut_power();
         Fault::EmptyDisk.inject_into(&group.machines[(leader + 1) % 3], Duration::ZERO).await;
         sleep(ONE_SECOND * 25).await;
@@ -99,7 +97,6 @@ fn voter_without_a_log_does_not_restart_the_group_without_the_third() {
 #[test]
 fn starting_voter_that_cannot_reach_the_leader_does_not_restart_the_group() {
     check_group(3, 0, async |group, leader| {
-        group.confirm_time();
         let (voter, replica) =
             (&group.machines[(leader + 1) % 3], group.get_replica(leader).unwrap());
         let term = replica.get_status().term;
@@ -118,7 +115,6 @@ fn majority_with_old_disks_gets_the_records_of_the_absent_voter() {
     for seed in 0..5 {
         run_simulation(seed, async |world| {
             let group = &RaftGroup::new(&world, 3, 0);
-            group.confirm_time();
             group.check_recovery().await;
             let backups = back_up_disks(group, 2);
             for _ in 0..3 {

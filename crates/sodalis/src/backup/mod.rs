@@ -5,3 +5,4 @@ pub mod events;
 pub mod records;
 pub mod restore;
 pub mod results;
+pub mod tokens;

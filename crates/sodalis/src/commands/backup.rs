@@ -1,5 +1,6 @@
 //! `sodalis backup`.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
 use crate::backup::records::{copy_records, fetch_unsaved_records};
 use crate::backup::results::import_results;
+use crate::backup::tokens::copy_tokens;
 use crate::gateway_client::send_request;
 
 const REFUSED_HISTORY_FILE: &str = "consortium.refused.toml";
@@ -79,6 +81,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut outcomes = Vec::new();
     if backup.is_member() {
         outcomes.push(("allowlist", backup.save_allowlist()));
+        let tokens = copy_tokens(&backup.connection.data_directory, &*backup.host.get_disk());
+        outcomes.push(("API tokens", tokens));
         outcomes.push(("receipts", backup.save_receipts()));
         outcomes.push(("events", backup.save_events()));
         outcomes.push(("snapshot", backup.save_store()));
@@ -89,6 +93,18 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }));
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())
+}
+
+/// A gateway that accepts a connection and then hangs or closes it has data that the backup lacks.
+fn is_connection_failure(error: &anyhow::Error) -> bool {
+    use ErrorKind::{AddrNotAvailable, ConnectionRefused, HostUnreachable, NetworkUnreachable};
+    match error.downcast_ref() {
+        Some(ureq::Error::Io(error)) => matches!(
+            error.kind(),
+            ConnectionRefused | AddrNotAvailable | HostUnreachable | NetworkUnreachable
+        ),
+        error => matches!(error, Some(ureq::Error::ConnectionFailed)),
+    }
 }
 
 impl Backup {
@@ -102,7 +118,7 @@ impl Backup {
 
     /// Returns whether a query failed because the gateway is stopped, or on another machine.
     fn is_gateway_absent(&self, error: &anyhow::Error) -> bool {
-        error.is::<ureq::Error>() || !self.connection.data_directory.exists()
+        is_connection_failure(error) || !self.connection.data_directory.exists()
     }
 
     fn save_allowlist(&self) -> anyhow::Result<()> {
@@ -277,5 +293,31 @@ impl Backup {
         let end_epoch = *heads.get(heads.len().saturating_sub(2)).context("no group answers")?;
         ledger.download_until(end_epoch, connection.client.clone(), peers).await?;
         Ok(end_epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn hung_gateway_is_not_taken_for_a_stopped_one() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let query_port = |port: u16, timeout| {
+            let request = ureq::get(format!("http://127.0.0.1:{port}")).config().proxy(None);
+            request
+                .timeout_global(timeout)
+                .build()
+                .call()
+                .context("no gateway answers")
+                .unwrap_err()
+        };
+        let port = listener.local_addr().unwrap().port();
+        assert!(!is_connection_failure(&query_port(port, Some(Duration::from_millis(100)))));
+        // No socket can listen on this port.
+        assert!(is_connection_failure(&query_port(0, None)));
     }
 }

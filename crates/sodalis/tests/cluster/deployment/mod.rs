@@ -420,6 +420,8 @@ fn follow_guide(waits_for_versions: bool) {
         [
             "alarms-v1",
             "allowlist-v1.json",
+            "api-read-token",
+            "api-token",
             "consortium.toml",
             "events.jsonl",
             "ledger",
