@@ -95,6 +95,12 @@ fn outage_of_two_of_three_groups_leaves_out_no_member() {
     check_outages(GroupSet::THREE, &[B, C], &FAULTS[..1], &[9_700, 14_000]);
 }
 
+/// The gateways abstain from the epochs whose configuration their ledgers do not determine.
+#[test]
+fn outage_that_outlasts_the_window_leaves_out_no_member() {
+    check_outages(GroupSet::FOUR, &[C, D], &FAULTS[..1], &[204_000]);
+}
+
 #[test]
 #[ignore = "extended: 2,000 runs"]
 fn outages_that_end_at_any_instant_leave_out_no_member() {

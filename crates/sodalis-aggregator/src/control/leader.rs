@@ -104,6 +104,7 @@ async fn propose_records(
     let mut queue = EvaluationQueue::new();
     let mut view_timers = ViewTimers::new();
     let mut arrivals = ArrivalsByEpoch::new();
+    let mut catch_up_millis = 0;
     let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
     let mut delay_detectors = Default::default();
@@ -125,6 +126,7 @@ async fn propose_records(
             unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
             leadership_millis: elected_at.elapsed().as_millis() as u64,
             arrivals: &arrivals,
+            catch_up_millis,
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
             silent_groups,
@@ -192,8 +194,8 @@ async fn propose_records(
                 last_timeline.send_replace(Some(timeline));
             }
             let plan = planner.create_plan();
-            (queue, view_timers, arrivals) =
-                (planner.update_queue(), plan.view_timers, plan.arrivals);
+            (queue, view_timers, arrivals, catch_up_millis) =
+                (planner.update_queue(), plan.view_timers, plan.arrivals, plan.catch_up_millis);
             body_fetches.update_tasks(context, &plan.missing_bodies);
             log_view_changes(&plan.records);
             publish_adopted_entries(context, &plan.records);

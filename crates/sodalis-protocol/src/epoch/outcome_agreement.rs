@@ -183,7 +183,9 @@ impl<'a> OutcomeRules<'a> {
             return Some(LocalEndorsement::Abort(reason));
         }
         let lacks_quorum = open.decided_manifest_hash.is_none()
-            && (open.is_legacy || planner.is_manifest_blocked(epoch));
+            && (open.is_legacy
+                || planner.is_manifest_blocked(epoch)
+                || planner.is_seal_abandoned(epoch, open));
         if lacks_quorum || planner.is_past_endorsement_deadline(epoch) {
             return Some(LocalEndorsement::Abort(AbortReason::Timeout));
         }

@@ -28,6 +28,8 @@ pub struct Planner<'a> {
     pub leadership_millis: u64,
     /// The [`Plan::arrivals`] of this leader's last plan.
     pub arrivals: &'a ArrivalsByEpoch,
+    /// The [`Plan::catch_up_millis`] of this leader's last plan.
+    pub catch_up_millis: u64,
     /// The result of the last [`Self::update_queue`] of this leader.
     pub queue: &'a EvaluationQueue,
     /// The [`Plan::view_timers`] of this leader's last plan.
@@ -49,6 +51,8 @@ pub struct Plan {
     pub view_timers: ViewTimers,
     pub arrivals: ArrivalsByEpoch,
     pub missing_bodies: MissingBodies,
+    /// The last consortium time at which the current epoch was beyond the ledger's window, or 0.
+    pub catch_up_millis: u64,
     /// The state after `records`, on which one plan can build several steps.
     pub(super) state: GroupState,
 }
@@ -67,8 +71,9 @@ impl Plan {
 impl Planner<'_> {
     pub fn create_plan(&self) -> Plan {
         let (records, view_timers, arrivals, missing_bodies) = Default::default();
+        let (catch_up_millis, state) = (self.update_catch_up_millis(), self.state.clone());
         let mut plan =
-            Plan { records, view_timers, arrivals, missing_bodies, state: self.state.clone() };
+            Plan { records, view_timers, arrivals, missing_bodies, catch_up_millis, state };
         for record in self.plan_rosters() {
             plan.add_record(record);
         }

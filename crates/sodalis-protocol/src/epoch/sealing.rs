@@ -171,14 +171,47 @@ impl Planner<'_> {
 
     /// Returns whether the members have had a quorum for less than `max_seal_deadline_ms`. After an outage,
     /// their retries are seconds apart, so a pause in the arrivals does not end the wait.
-    ///
-    /// Among three groups, the manifest has both other seals, of which one has had its whole wait.
     fn follows_outage(&self, epoch: Epoch) -> bool {
         let timing = self.consortium.get_configuration(epoch).timing;
+        let catch_up_age_millis = self.unix_millis.saturating_sub(self.update_catch_up_millis());
+        self.compute_acceptance_millis(epoch).min(catch_up_age_millis) < timing.max_seal_deadline_ms
+            && !self.has_all_other_seals(epoch)
+    }
+
+    /// Among three groups, the manifest has both other seals, of which one has had its whole wait.
+    fn has_all_other_seals(&self, epoch: Epoch) -> bool {
         let has_sealed = |group| self.find_seal(epoch, group).is_some();
-        self.compute_acceptance_millis(epoch) < timing.max_seal_deadline_ms
-            && !(self.needs_all_groups(epoch)
-                && self.list_other_groups(epoch).into_iter().all(has_sealed))
+        self.needs_all_groups(epoch) && self.list_other_groups(epoch).into_iter().all(has_sealed)
+    }
+
+    /// Returns the `catch_up_millis` of the leader's next planner.
+    pub(super) fn update_catch_up_millis(&self) -> u64 {
+        let window_end = self.consortium.get_window_end(self.state.get_head().next_epoch);
+        let is_behind = self.consortium.get_epoch_at(self.unix_millis) >= window_end
+            && self.consortium.get_latest().timing.clock == ClockKind::System;
+        // A later value is from before a step back.
+        if is_behind { self.unix_millis } else { self.catch_up_millis.min(self.unix_millis) }
+    }
+
+    /// Returns whether members may lack a submission for `epoch` because their ledgers did not determine its
+    /// configuration at the close. Their gateways follow the groups' ledger with a delay.
+    fn may_have_closed_beyond_window(&self, epoch: Epoch, open: &EpochState) -> bool {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        let (close_millis, catch_up_millis) =
+            (timing.get_close_millis(epoch), self.update_catch_up_millis());
+        let has_abstention = !open.participation.abstained.is_empty();
+        let delay_millis = if has_abstention { timing.max_seal_deadline_ms } else { 0 };
+        close_millis < catch_up_millis.saturating_add(delay_millis)
+            && !self.has_all_other_seals(epoch)
+    }
+
+    /// Returns whether the group gives up such an epoch, so that the next ones need not wait for its deadline.
+    pub(super) fn is_seal_abandoned(&self, epoch: Epoch, open: &EpochState) -> bool {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        let start_millis = timing.get_close_millis(epoch).max(self.update_catch_up_millis());
+        !open.is_sealed
+            && self.may_have_closed_beyond_window(epoch, open)
+            && self.unix_millis.saturating_sub(start_millis) >= timing.seal_deadline_ms
     }
 
     fn is_seal_due(
@@ -229,9 +262,13 @@ impl Planner<'_> {
         let Some(previous) = epoch.get_previous().filter(has_ended) else {
             return epoch == Epoch(0);
         };
-        if certified.len() == configuration.members.len()
-            || elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage
-        {
+        if certified.len() == configuration.members.len() {
+            return true;
+        }
+        if self.may_have_closed_beyond_window(epoch, open) {
+            return false;
+        }
+        if elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage {
             return true;
         }
         if has_backlog {
