@@ -56,6 +56,22 @@ fn node_without_outbound_connections_loses_its_shards() {
 }
 
 #[test]
+fn node_whose_link_carries_only_small_calls_is_demoted_before_the_close() {
+    check_cluster(GroupSet::THREE, 0, async |cluster, epoch| {
+        let leader = cluster.find_leader(C).unwrap();
+        let node = cluster.nodes[C].iter().find(|it| it.address != leader.address).unwrap();
+        for other in cluster.world.list_machines().iter().filter(|it| it.address != node.address) {
+            other.conditions.send_modify(|it| it.stalled_bulk_addresses.push(node.address.clone()));
+            node.conditions.send_modify(|it| it.stalled_bulk_addresses.push(other.address.clone()));
+        }
+        cluster.sleep_until_offset(-500).await;
+        let error = cluster.find_node(node).unwrap().check_health().unwrap_err();
+        assert!(error.to_string().contains("this node is slow"), "{error}");
+        cluster.check_promises(epoch..epoch + 2).await;
+    });
+}
+
+#[test]
 fn node_that_can_only_overwrite_files_is_not_ready() {
     check_cluster(GroupSet::THREE, 0, async |cluster, epoch| {
         let node = &cluster.nodes[C][0];

@@ -218,8 +218,25 @@ impl<'a> Meter<'a> {
         results.into_iter().min_by_key(compute_total_duration)
     }
 
-    /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
+    /// A link whose probes fail counts as slow if it still carries a small call, as when it drops large
+    /// packets. The leader's probes then pass too, so nothing else would take the node's shards away.
     async fn measure_link(
+        &self,
+        peer: Peer,
+        is_loaded: bool,
+        timeout_factor: f64,
+    ) -> Option<Measurement> {
+        if let Some(result) = self.run_link_probes(peer.clone(), is_loaded, timeout_factor).await {
+            return Some(result);
+        }
+        self.context.client.call_rpc(&peer, &ControlEcho, PROBE_TIMEOUT).await.ok()?;
+        let mut result = Measurement::default();
+        result[Resource::LinkRate] = MEASUREMENT_TIMEOUT.mul_f64(timeout_factor);
+        Some(result)
+    }
+
+    /// Returns `None` if `peer` does not answer within `PROBE_TIMEOUT`, or a connection fails.
+    async fn run_link_probes(
         &self,
         peer: Peer,
         is_loaded: bool,
