@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use sodalis_detect::Counts;
+use sodalis_detect::{Counts, PerCountClass};
 use sodalis_protocol::Epoch;
 
 /// Charged for each batch, so that the bound also holds for many small ones.
@@ -13,11 +13,16 @@ pub fn get_batch_size(counts: &Counts) -> usize {
     counts.get_byte_count() + BATCH_OVERHEAD_BYTES
 }
 
+fn get_memory_size(counts: &Counts) -> usize {
+    counts.count_memory_bytes() + BATCH_OVERHEAD_BYTES
+}
+
 /// When full, it discards its oldest batches.
 pub struct BatchQueue {
-    /// Keyed by epoch and order of arrival.
-    batches: BTreeMap<(Epoch, u64), Counts>,
+    /// Keyed by epoch and order of arrival, each with its [`Counts::count_class_bytes`].
+    batches: BTreeMap<(Epoch, u64), (Counts, PerCountClass)>,
     pushed_batch_count: u64,
+    /// The sum of [`get_memory_size`].
     byte_count: usize,
     max_byte_count: usize,
 }
@@ -30,11 +35,14 @@ impl BatchQueue {
     /// Returns the epoch of each batch that it discarded.
     pub fn push_batch(&mut self, epoch: Epoch, counts: Counts) -> Vec<Epoch> {
         self.pushed_batch_count += 1;
-        self.byte_count += get_batch_size(&counts);
-        self.batches.insert((epoch, self.pushed_batch_count), counts);
-        let excess_byte_count = self.byte_count.saturating_sub(self.max_byte_count);
-        let discarded = self.take_batches(Epoch(0)..=Epoch(u64::MAX), excess_byte_count);
-        discarded.into_iter().map(|(epoch, _)| epoch).collect()
+        self.byte_count += get_memory_size(&counts);
+        let sizes = counts.count_class_bytes();
+        self.batches.insert((epoch, self.pushed_batch_count), (counts, sizes));
+        let discard_next = || {
+            (self.byte_count > self.max_byte_count)
+                .then(|| self.pop_batch(&(Epoch(0)..=Epoch(u64::MAX))))?
+        };
+        std::iter::from_fn(discard_next).map(|(epoch, _)| epoch).collect()
     }
 
     /// Removes the oldest batches of `epochs`, until they reach `max_byte_count`.
@@ -43,10 +51,11 @@ impl BatchQueue {
         epochs: RangeInclusive<Epoch>,
         max_byte_count: usize,
     ) -> Vec<(Epoch, Counts)> {
-        let initial_byte_count = self.byte_count;
+        let mut byte_count = 0;
         let take_next = || {
-            (initial_byte_count - self.byte_count < max_byte_count)
-                .then(|| self.pop_batch(&epochs))?
+            let batch = (byte_count < max_byte_count).then(|| self.pop_batch(&epochs))??;
+            byte_count += get_batch_size(&batch.1);
+            Some(batch)
         };
         std::iter::from_fn(take_next).collect()
     }
@@ -59,7 +68,7 @@ impl BatchQueue {
         capacity: usize,
     ) -> Vec<(Epoch, Counts)> {
         let mut byte_count = 0;
-        for (_, counts) in self.batches.range((*epochs.start(), 0)..) {
+        for (_, (counts, _)) in self.batches.range((*epochs.start(), 0)..) {
             if byte_count >= max_byte_count || byte_count + get_batch_size(counts) > capacity {
                 break;
             }
@@ -70,7 +79,18 @@ impl BatchQueue {
 
     /// Returns the size of the counts from `min_epoch` on.
     pub fn count_bytes(&self, min_epoch: Epoch) -> usize {
-        self.batches.range((min_epoch, 0)..).map(|(_, counts)| counts.get_byte_count()).sum()
+        self.batches.range((min_epoch, 0)..).map(|(_, (counts, _))| counts.get_byte_count()).sum()
+    }
+
+    /// Returns the parts of [`Self::count_bytes`].
+    pub fn count_class_bytes(&self, min_epoch: Epoch) -> PerCountClass {
+        let batches = self.batches.range((min_epoch, 0)..);
+        batches.fold(PerCountClass::default(), |sum, (_, (_, sizes))| sum + *sizes)
+    }
+
+    /// Returns the memory of the counts from `min_epoch` on.
+    pub fn count_memory_bytes(&self, min_epoch: Epoch) -> usize {
+        self.batches.range((min_epoch, 0)..).map(|(_, (it, _))| it.count_memory_bytes()).sum()
     }
 
     /// Returns the first epoch from `min_epoch` on that has a batch.
@@ -81,8 +101,8 @@ impl BatchQueue {
     /// Discards the batches of all other epochs, and returns their number.
     pub fn retain_epochs(&mut self, epochs: RangeInclusive<Epoch>) -> u64 {
         let initial_count = self.batches.len();
-        for (_, counts) in self.batches.extract_if(.., |key, _| !epochs.contains(&key.0)) {
-            self.byte_count -= get_batch_size(&counts);
+        for (_, (counts, _)) in self.batches.extract_if(.., |key, _| !epochs.contains(&key.0)) {
+            self.byte_count -= get_memory_size(&counts);
         }
         (initial_count - self.batches.len()) as u64
     }
@@ -90,8 +110,8 @@ impl BatchQueue {
     pub fn pop_batch(&mut self, epochs: &RangeInclusive<Epoch>) -> Option<(Epoch, Counts)> {
         let (&key, _) = self.batches.range((*epochs.start(), 0)..).next()?;
         let epoch = Some(key.0).filter(|epoch| epochs.contains(epoch))?;
-        let counts = self.batches.remove(&key)?;
-        self.byte_count -= get_batch_size(&counts);
+        let (counts, _) = self.batches.remove(&key)?;
+        self.byte_count -= get_memory_size(&counts);
         Some((epoch, counts))
     }
 }

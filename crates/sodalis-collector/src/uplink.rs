@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sodalis_detect::Counts;
+use sodalis_detect::{Counts, PerCountClass};
 use sodalis_host::Host;
 use sodalis_ledger::{VersionStore, extend_history};
 use sodalis_net::time::{TimeEstimator, TimeReport, TimeRole};
@@ -41,6 +41,12 @@ pub(crate) const MAX_QUEUE_BYTES: usize = 256 << 20;
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(200);
 /// Bounds the time for which subsampling one message holds the lock that the listeners need.
 const MAX_SUBSAMPLED_BYTES: usize = 16 << 20;
+/// A class of counts leaves this many times the queued bytes of the classes before it, so that its own
+/// backlog does not leave them too little time at the close.
+const PRIORITY_WEIGHT: usize = 4;
+/// A class of counts always gets the link's capacity divided by this.
+const MIN_SHARE_DIVISOR: usize = 16;
+const NO_SUBSAMPLING: PerCountClass = PerCountClass { scalable: 1, probes: 1, exemptions: 1 };
 /// The time between two reports of health.
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 /// A listener without a backlog confirms a close within this time.
@@ -70,7 +76,7 @@ struct State {
     last_outage_epoch: Option<Epoch>,
     /// The last epoch that was counted while the link carried less than its configured rate.
     last_slow_epoch: Option<Epoch>,
-    /// The last epoch whose counts exceeded the link while it was open.
+    /// The last epoch whose probes and exemptions alone exceeded the link while it was open.
     last_backlog_epoch: Option<Epoch>,
     /// From the last heartbeat's response.
     gateway_open_epoch: Epoch,
@@ -118,19 +124,35 @@ impl State {
     }
 
     /// Returns by how much the counts from `epoch` on must shrink, to meet its close and to fit the queue.
-    fn compute_subsampling_divisor(&self, epoch: Epoch, sender: &FrameSender) -> usize {
-        if !sender.is_link_full() {
-            return 1;
-        }
+    fn compute_subsampling_divisors(&self, epoch: Epoch, sender: &FrameSender) -> PerCountClass {
         let time_to_close =
             if epoch < self.progress.watermark { Duration::ZERO } else { self.get_time_to_close() };
-        let byte_count = self.queue.count_bytes(epoch);
+        let capacity = sender.estimate_capacity(time_to_close + MAX_DRAIN_DURATION);
         // In the upper half of the queue, the divisor rises to 256.
-        let exponent =
-            byte_count.saturating_sub(MAX_QUEUE_BYTES / 2).div_ceil(MAX_QUEUE_BYTES / 16);
-        byte_count
-            .div_ceil(sender.estimate_capacity(time_to_close + MAX_DRAIN_DURATION))
-            .max(1 << exponent)
+        let excess_bytes = self.queue.count_memory_bytes(epoch).saturating_sub(MAX_QUEUE_BYTES / 2);
+        let min_divisor = 1 << excess_bytes.div_ceil(MAX_QUEUE_BYTES / 16);
+        let compute_divisor = |byte_count: usize, prior_bytes: usize| {
+            let share = capacity.saturating_sub(PRIORITY_WEIGHT * prior_bytes);
+            byte_count.div_ceil(share.max(capacity.div_ceil(MIN_SHARE_DIVISOR))).max(min_divisor)
+        };
+        let PerCountClass { scalable, probes, exemptions } = self.queue.count_class_bytes(epoch);
+        let scalable = compute_divisor(scalable, probes + exemptions);
+        // Of these two classes, the larger one is the flood.
+        let compute_unscalable_divisor = |byte_count: usize, other_bytes: usize| {
+            if byte_count > other_bytes {
+                compute_divisor(byte_count, other_bytes)
+            } else {
+                byte_count.div_ceil(capacity.min(MAX_QUEUE_BYTES / 2)).max(1)
+            }
+        };
+        match probes + exemptions > capacity.min(MAX_QUEUE_BYTES / 2) {
+            true => PerCountClass {
+                scalable,
+                probes: compute_unscalable_divisor(probes, exemptions),
+                exemptions: compute_unscalable_divisor(exemptions, probes),
+            },
+            false => PerCountClass { scalable, ..NO_SUBSAMPLING },
+        }
     }
 
     /// Returns about `max_byte_count` of the batches from `first_epoch` on. It subsamples a flood that the link
@@ -143,15 +165,17 @@ impl State {
     ) -> Vec<(Epoch, Counts)> {
         let epochs = first_epoch..=Epoch(u64::MAX);
         let next_epoch = self.queue.find_first_epoch(first_epoch);
-        let divisor = next_epoch.map_or(1, |epoch| self.compute_subsampling_divisor(epoch, sender));
-        // Probes are subsampled only for a lasting backlog. A burst at the close delays it instead.
+        let divisors = (next_epoch.filter(|_| sender.is_link_full()))
+            .map_or(NO_SUBSAMPLING, |epoch| self.compute_subsampling_divisors(epoch, sender));
+        // Probes and exemptions are subsampled only for a lasting backlog. A burst at the close delays it instead.
         let open_epoch = self.progress.watermark;
+        let PerCountClass { probes, exemptions, .. } = self.queue.count_class_bytes(open_epoch);
         if sender.is_link_full()
-            && self.queue.count_bytes(open_epoch) > sender.estimate_capacity(MAX_DRAIN_DURATION)
+            && probes + exemptions > sender.estimate_capacity(MAX_DRAIN_DURATION)
         {
             self.last_backlog_epoch = Some(open_epoch);
         }
-        if divisor <= 1 {
+        if divisors == NO_SUBSAMPLING {
             return self.queue.take_batches(epochs, max_byte_count);
         }
         let (mut batches, mut input_bytes, mut output_bytes) = (Vec::new(), 0, 0);
@@ -160,8 +184,11 @@ impl State {
             && let Some((epoch, mut counts)) = self.queue.pop_batch(&epochs)
         {
             input_bytes += get_batch_size(&counts);
-            let includes_probes = Some(epoch) <= self.last_backlog_epoch;
-            if counts.subsample_floods(divisor, includes_probes, &mut rand::rng()) {
+            let divisors = match Some(epoch) <= self.last_backlog_epoch {
+                true => divisors,
+                false => PerCountClass { scalable: divisors.scalable, ..NO_SUBSAMPLING },
+            };
+            if counts.subsample_floods(divisors, &mut rand::rng()) {
                 self.progress.record_loss(epoch, self.get_backlog_cause(epoch));
             }
             output_bytes += get_batch_size(&counts);

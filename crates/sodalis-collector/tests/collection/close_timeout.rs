@@ -1,10 +1,14 @@
 //! No faulty link keeps a close from ending before the late slot, and only a fault makes the member
 //! partial.
 
+use std::net::Ipv4Addr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_collector::{CountSink, Uplink};
+use sodalis_detect::Counts;
+use sodalis_flow::FlowRecord;
 use sodalis_protocol::LossCause::{self, *};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -38,10 +42,22 @@ async fn run_flooded_epoch(
     uplink: &Uplink,
     index: u64,
     (batch_probe_count, batch_syn_count): (usize, usize),
+    link_change: (usize, &dyn Fn(&Link)),
+) -> (usize, Vec<LossCause>) {
+    let flood = count_syns("11.0.2.7", "10.0.1.1", batch_syn_count, 1);
+    run_epoch_with_counts(gateway, uplink, index, (batch_probe_count, flood), link_change).await
+}
+
+/// Like [`run_epoch`], with `flood` in each batch.
+async fn run_epoch_with_counts(
+    gateway: &TestGateway,
+    uplink: &Uplink,
+    index: u64,
+    (batch_probe_count, flood): (usize, Counts),
     (lead_batch_count, change_link): (usize, &dyn Fn(&Link)),
 ) -> (usize, Vec<LossCause>) {
     let (epoch, mut counts) = (FIRST_EPOCH + index, count_probes("11.0.0.7", batch_probe_count));
-    counts.merge_counts(count_syns("11.0.2.7", "10.0.1.1", batch_syn_count, 1));
+    counts.merge_counts(flood);
     let sinks: [&dyn CountSink; 2] = [&gateway.intake, uplink];
     sinks.iter().for_each(|sink| sink.advance_watermark(LISTENER, epoch));
     gateway.intake.push_counts(epoch, count_probes("11.0.1.7", EMBEDDED_PROBE_COUNT));
@@ -132,6 +148,75 @@ async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial()
             "{link}: the backlog cost a later epoch"
         );
     }
+}
+
+/// Returns an ACK from a source of its own to one used address.
+fn create_segment(index: u32) -> FlowRecord {
+    FlowRecord {
+        src_addr: Ipv4Addr::from_bits((45 << 24) + 61 * index).into(),
+        dst_addr: "10.0.1.1".parse().unwrap(),
+        protocol: Some(6),
+        src_port: Some(50_000),
+        dst_port: Some(443),
+        tcp_flags: Some(0x10),
+        packets: Some(1),
+        bytes: Some(40),
+        sampling_interval: NonZeroU32::new(100),
+        duration_millis: Some(0),
+        ..FlowRecord::EMPTY
+    }
+}
+
+/// Runs a flood of `record_count` records in each batch, beside probes that need a quarter of the link.
+async fn check_flood(name: &str, record_count: u32, create_record: impl Fn(u32) -> FlowRecord) {
+    let flood = count_records(&Vec::from_iter((0..record_count).map(create_record)));
+    let (gateway, uplink, _task) = start_link(41, 20).await;
+    // The flood ends when the collector expects the close.
+    sleep(Duration::from_secs(EPOCH_SECONDS) - BATCH_INTERVAL * BATCH_COUNT as u32).await;
+    eprintln!("flood: {name}");
+    let batch = (10 * PROBES_PER_MBIT, flood);
+    let actual = run_epoch_with_counts(&gateway, &uplink, 3, batch, (0, &|_| {})).await;
+    assert_eq!(actual, (0, vec![QueueFull]), "{name}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_tcp_segments_is_subsampled_and_costs_no_probe() {
+    check_flood("ACK", 150_000, create_segment).await;
+    for (name, flags, ports, packets, record_count) in [
+        ("SYN-ACK", 0x12, (80, 50_000), 1, 150_000),
+        ("long flows", 0x18, (50_000, 443), 40, 50_000),
+        ("long flows to SSH", 0x18, (50_000, 22), 2, 50_000),
+    ] {
+        let create_record = |index| FlowRecord {
+            tcp_flags: Some(flags),
+            src_port: Some(ports.0),
+            dst_port: Some(ports.1),
+            packets: Some(packets),
+            bytes: Some(40 * packets),
+            ..create_segment(index)
+        };
+        check_flood(name, record_count, create_record).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_outbound_requests_is_subsampled_and_costs_no_probe() {
+    let create_request = |index| {
+        let record = create_segment(index);
+        let (src_addr, dst_addr) = (record.dst_addr, record.src_addr);
+        FlowRecord { src_addr, dst_addr, tcp_flags: Some(2), ..record }
+    };
+    check_flood("contacts", 200_000, create_request).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_many_prefixes_costs_no_probe() {
+    let create_syn = |index: u32| FlowRecord {
+        dst_addr: [10, 0, 1 + (index % 16) as u8, 1].into(),
+        tcp_flags: Some(2),
+        ..create_segment(index % 3000)
+    };
+    check_flood("16 prefixes", 60_000, create_syn).await;
 }
 
 #[tokio::test(start_paused = true)]

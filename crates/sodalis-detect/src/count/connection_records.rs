@@ -91,6 +91,9 @@ pub struct ConnectionRecords<F: AddressFamily> {
     /// The records for which [`is_bare_segment`] holds.
     #[serde(with = "pod_bytes")]
     pub bare_segments: Vec<FamilyEndpoints<F>>,
+    /// The source and the destination of each established record of a client. Only subsampling needs them.
+    #[serde(skip)]
+    pub established_pairs: Vec<(F::Host, F::Address)>,
     /// The exporter of the next records.
     #[serde(skip)]
     pub exporter: ExporterId,
@@ -100,6 +103,7 @@ impl<F: AddressFamily> ConnectionRecords<F> {
     pub fn merge_records(&mut self, other: Self) {
         self.logins.extend(other.logins);
         self.bare_segments.extend(other.bare_segments);
+        self.established_pairs.extend(other.established_pairs);
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -115,6 +119,9 @@ impl<F: AddressFamily> ConnectionRecords<F> {
     ) {
         let (port, source_port) = (record.dst_port.unwrap_or(0), record.src_port.unwrap_or(0));
         let endpoints = Endpoints { host: F::get_host(source), destination, port, source_port };
+        if is_established(record) {
+            self.established_pairs.push((F::get_host(source), destination));
+        }
         if is_bare_segment(record) {
             self.bare_segments.push(endpoints);
         }

@@ -3,4 +3,4 @@
 pub mod classify;
 pub mod connection_records;
 pub mod counter;
-mod subsampling;
+pub mod subsampling;

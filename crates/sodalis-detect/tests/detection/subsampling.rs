@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use rand::{Rng, SeedableRng};
+use sodalis_detect::PerCountClass;
 use sodalis_flow::FlowRecord;
 
 use crate::traffic::*;
@@ -27,7 +28,8 @@ fn subsampled_flood_keeps_its_rate_and_its_sources_and_hides_no_scanner() {
                 .counter
                 .add_records(&Vec::from_iter(flood.chain(probes).chain(create_scan(0..16, 80))));
             let mut counts = member.counter.take_counts();
-            assert_eq!(counts.subsample_floods(divisor, false, &mut rng), divisor > 1);
+            let divisors = PerCountClass { scalable: divisor, probes: 1, exemptions: 1 };
+            assert_eq!(counts.subsample_floods(divisors, &mut rng), divisor > 1);
             member.detector.add_counts(&counts);
             let report = member.run_epoch([]).report;
             (
