@@ -163,6 +163,50 @@ fn pending_call_moves_to_a_tunnel_which_ends_with_the_partition() {
     });
 }
 
+/// Runs `test` while `fault` lies between the caller and group A.
+async fn run_with_round_trip(
+    network: &Network,
+    round_trip_ms: u64,
+    fault: LinkFault,
+    test: impl Future<Output = ()>,
+) {
+    network.caller[0].world.set_round_trip_time(Duration::from_millis(round_trip_ms));
+    run_during(fault.inject_between(&network.caller, &network.nodes.a, WHOLE_RUN), test).await;
+}
+
+#[test]
+fn blocked_path_gets_a_tunnel_at_long_round_trips() {
+    for round_trip_ms in [85, 100, 150, 200] {
+        run_as_member(async |network| {
+            run_with_round_trip(network, round_trip_ms, LinkFault::Partition, async {
+                let upload_with_retries =
+                    async { while network.upload_payload().await.is_none() {} };
+                let result =
+                    tokio::time::timeout(Duration::from_secs(10), upload_with_retries).await;
+                assert!(result.is_ok(), "no tunnel has opened: round_trip_ms={round_trip_ms}");
+                for _ in 0..20 {
+                    network.assert_upload_within(u128::from(16 * round_trip_ms)).await;
+                }
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the lossy path has no tunnel")]
+fn lossy_path_gets_a_tunnel_at_long_round_trips() {
+    run_as_member(async |network| {
+        run_with_round_trip(network, 100, LinkFault::Loss(10.0), async {
+            for _ in 0..20 {
+                network.upload_payload().await;
+            }
+            assert!(network.find_forwarder().is_some(), "the lossy path has no tunnel");
+        })
+        .await;
+    });
+}
+
 #[test]
 fn blocked_link_within_a_group_is_bypassed_inside_that_group() {
     run_as_party(Party::Group(GroupId::A), SEED_COUNT, async |network| {

@@ -31,6 +31,8 @@ const OUTAGE_PROBE_COUNT: usize = 4;
 const SERIES_PROBE_COUNT: usize = 32;
 /// A path with a longer mean round trip is reported as slow.
 const SLOW_ROUND_TRIP: Duration = STALLED_PROBE_DURATION.checked_div(2).unwrap();
+/// The round trips of a whole tunnel that its search needs besides the series of probes.
+const TUNNEL_SETUP_ROUND_TRIP_COUNT: u32 = 6;
 
 pub type PathTable = Mutex<BTreeMap<Peer, Arc<Path>>>;
 
@@ -110,6 +112,16 @@ impl Search<'_> {
             Self::Outage(_) => OUTAGE_PROBE_COUNT,
             Self::Comparison(_) => SERIES_PROBE_COUNT / 2,
             Self::Replacement(_) => 0,
+        }
+    }
+
+    /// Returns the longest probe that is fast in a tunnel whose ordinary round trip is `round_trip`.
+    /// Any steady tunnel is better than a silent path.
+    fn compute_probe_timeout(self, round_trip: Duration) -> Duration {
+        match self {
+            Self::Outage(_) => (round_trip + round_trip.min(STALLED_PROBE_DURATION))
+                .clamp(STALLED_PROBE_DURATION, PATH_PROBE_TIMEOUT),
+            Self::Comparison(_) | Self::Replacement(_) => STALLED_PROBE_DURATION,
         }
     }
 
@@ -342,6 +354,8 @@ impl Path {
         let (peer, fast_probe_count) = (&self.direct.peer, search.get_fast_probe_count());
         let is_reachable_from_other_group = AtomicBool::new(false);
         let call_count = AtomicU32::new(0);
+        let longest_round_trip = Mutex::new(Duration::ZERO);
+        // Returns `forwarder` with the round trip of a call that passes both legs of its tunnel.
         let check_forwarder = async |forwarder: Route| {
             let request =
                 Request::encode_rpc(&ProbeTarget(peer.clone()), Vec::new(), TUNNEL_SEARCH_TIMEOUT);
@@ -352,14 +366,17 @@ impl Path {
             };
             let start_time = Instant::now();
             probe_target().await?;
+            let mut round_trip = start_time.elapsed();
             is_reachable_from_other_group.fetch_or(forwarder.peer.party != peer.party, Relaxed);
             // A tunnel costs four handshakes, which would worsen an overload of any of its nodes.
-            if !matches!(search, Search::Replacement(_))
-                && start_time.elapsed() > STALLED_PROBE_DURATION
-            {
-                timeout(STALLED_PROBE_DURATION, probe_target()).await.ok()??;
+            if !matches!(search, Search::Replacement(_)) && round_trip > STALLED_PROBE_DURATION {
+                let start_time = Instant::now();
+                timeout(search.compute_probe_timeout(round_trip), probe_target()).await.ok()??;
+                round_trip = round_trip.min(start_time.elapsed());
             }
-            Some(forwarder)
+            let mut longest = longest_round_trip.lock();
+            *longest = round_trip.clamp(*longest, PATH_PROBE_TIMEOUT);
+            Some((forwarder, round_trip))
         };
         let open_through = async |(first, second): (Route, Option<Route>)| {
             if search.is_suspect(&first.peer) {
@@ -372,7 +389,7 @@ impl Path {
                 check_forwarder(second.filter(|_| search == Search::Outage(SearchAttempt::First))?)
                     .await
             };
-            let forwarder = tokio::select! {
+            let (forwarder, round_trip) = tokio::select! {
                 biased;
                 forwarder = check_forwarder(first) => forwarder?,
                 Some(forwarder) = check_second => forwarder,
@@ -380,8 +397,14 @@ impl Path {
             let route = forwarder.extend_to(peer);
             self.links.prepare_route(&route, Lane::Bulk);
             self.links.probe_route(&route).await.ok()?;
+            // A faster probe shows that an earlier one has stalled.
+            let (mut fastest, mut slowest) = (round_trip, round_trip);
             for _ in 0..fast_probe_count {
-                timeout(STALLED_PROBE_DURATION, self.links.probe_route(&route)).await.ok()?.ok()?;
+                let (start_time, probe) = (Instant::now(), self.links.probe_route(&route));
+                timeout(search.compute_probe_timeout(fastest), probe).await.ok()?.ok()?;
+                let duration = start_time.elapsed();
+                (fastest, slowest) = (fastest.min(duration), slowest.max(duration));
+                (slowest <= search.compute_probe_timeout(fastest)).then_some(())?;
             }
             Some(route)
         };
@@ -410,8 +433,19 @@ impl Path {
                 Some(tunnel) = open_chain => Some(tunnel),
             }
         };
-        let duration = TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32;
-        let tunnel = timeout(duration, first_tunnel).await.ok().flatten();
+        let expire_search = async {
+            sleep(TUNNEL_SEARCH_TIMEOUT + STALLED_PROBE_DURATION * fast_probe_count as u32).await;
+            // That covers tunnels with round trips of up to `SLOW_ROUND_TRIP`.
+            let excess = longest_round_trip.lock().saturating_sub(SLOW_ROUND_TRIP);
+            if !excess.is_zero() && !matches!(search, Search::Comparison(_)) {
+                sleep(excess * (TUNNEL_SETUP_ROUND_TRIP_COUNT + fast_probe_count as u32)).await;
+            }
+        };
+        let tunnel = tokio::select! {
+            biased;
+            tunnel = first_tunnel => tunnel,
+            () = expire_search => None,
+        };
         let (mut directory, call_count) = (self.directory.lock(), call_count.load(Relaxed));
         if search.is_repeated() && (tunnel.is_some() || call_count == 0) {
             directory.get_search_budget(peer).refund_amount(1.0);
