@@ -103,11 +103,18 @@ impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
     }
 }
 
-/// Returns the ports of [`ReflectedTraffic::Udp`], separated by commas, if there are 1 to
-/// [`MAX_REFLECTION_PORT_COUNT`].
+/// Returns the ports of [`ReflectedTraffic::Udp`], if there are 1 to [`MAX_REFLECTION_PORT_COUNT`]. They
+/// exclude those of the other vectors.
+pub(super) fn list_reflection_ports(summary: &BlocklistSummary) -> Option<Vec<String>> {
+    let ports = (summary.reflection_ports.iter())
+        .filter(|&&port| port != 0 && get_amplification_vector(port).is_none());
+    let ports = Vec::from_iter(ports.map(u16::to_string));
+    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then_some(ports)
+}
+
+/// Returns [`list_reflection_ports`], separated by commas.
 pub(super) fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
-    let ports = Vec::from_iter(summary.reflection_ports.iter().map(u16::to_string));
-    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then(|| ports.join(", "))
+    list_reflection_ports(summary).map(|ports| ports.join(", "))
 }
 
 pub(super) fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

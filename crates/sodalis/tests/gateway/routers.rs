@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::Arc;
 
-use sodalis_sketch::Vector;
+use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::enforcement::{BYSTANDER, Link, REFLECTOR, SCANNER, publish_attackers};
@@ -102,16 +102,76 @@ fn frr_example_drops_the_packets_of_listed_sources() {
             assert_eq!(socket.recv_from(&mut [0]).unwrap().1.ip().to_string(), source);
         }
     }
-    for (family, expected) in [("ipv4", "Source Address 11.0.2.1/32"), ("ipv6", "2a00:2::/64")] {
-        wait_until("FRR lists the FlowSpec rule", || {
-            let rules = run_vtysh("-c", &format!("show bgp {family} flowspec detail"));
-            (rules.contains(expected) && rules.contains("FS:rate 1250000")).then_some(())
-        });
-    }
+
+    // As FlowSpec rules, this list would crash zebra, and its ports would reset the session.
+    let scanners = (0..200).map(|index| create_scanner(&format!("12.0.{index}.1")));
+    let reflector = create_flooder("11.0.9.1", &[Vector::UdpReflection]);
+    gateway.publish_findings(&Findings {
+        sources: [reflector].into_iter().chain(scanners).collect(),
+        activity: Activity { reflection_ports: (3000..3010).collect(), ..Activity::default() },
+        ..Findings::default()
+    });
+    wait_until("the kernel has the route of each scanner", || {
+        let routes = router.run_command("ip -4 route show type blackhole");
+        (routes.matches("blackhole 12.0.").count() == 200).then_some(())
+    });
+    wait_until("BIRD has the FlowSpec rules", || {
+        let arguments = ["-s", &format!("{path}/bird.ctl"), "show route table sodalis_flow4"];
+        let rules = capture_output(Command::new("birdc").args(arguments)).unwrap();
+        rules.contains("src 11.0.9.1/32").then_some(())
+    });
+    let rules = run_vtysh("-c", "show bgp ipv4 flowspec detail");
+    assert!(!rules.contains("Source Address"), "FRR has FlowSpec rules: {rules}");
 
     gateway.run_command(&format!("allowlist add {SCANNER} --reason customer")).unwrap();
     wait_for_route("-4", SCANNER, false);
     assert_eq!(link.count_delivered(SCANNER, 4000), 20);
+}
+
+/// Returns the nftables script and the FlowSpec routes for a `udp_reflection` entry.
+fn render_reflector_rules(reflection_ports: Vec<u16>) -> [String; 2] {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_findings(&Findings {
+        sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
+        activity: Activity { reflection_ports, ..Activity::default() },
+        ..Findings::default()
+    });
+    ["nftables", "flowspec"].map(|it| gateway.fetch_text(&format!("/v1/blocklist?format={it}")))
+}
+
+#[test]
+fn ports_of_other_vectors_do_not_narrow_the_limit_of_a_udp_reflector() {
+    let [script, routes] = render_reflector_rules(vec![0, 53, 123]);
+    assert_contains(&script, "meta l4proto udp");
+    assert_contains(&routes, "proto = 17; }");
+    let [script, routes] = render_reflector_rules(vec![123, 3283, 11_211]);
+    assert_contains(&script, "udp sport { 3283 }");
+    assert_contains(&routes, "proto = 17; sport 3283; }");
+}
+
+/// The entry reflects from port 3283, which is above `max_probed_port`, and another flood from port 69.
+#[test]
+#[should_panic(expected = "port 3283 is not limited")]
+fn udp_reflector_with_an_unnamed_port_stays_limited_beside_a_named_port() {
+    let [_, routes] = render_reflector_rules(vec![69]);
+    assert!(
+        routes.contains("proto = 17; }") || routes.contains("3283"),
+        "port 3283 is not limited"
+    );
+}
+
+#[test]
+fn flowspec_rule_has_at_most_64_ports() {
+    let ports = Vec::from_iter(2000..2100);
+    let [_, routes] = render_reflector_rules(ports.clone());
+    let parse_ports = |line: &str| {
+        let (list, _) = line.split_once("sport ")?.1.split_once(';')?;
+        Some(Vec::from_iter(list.split(", ").map(|port| port.parse::<u16>().unwrap())))
+    };
+    assert_eq!(
+        Vec::from_iter(routes.lines().filter_map(parse_ports)),
+        [&ports[..64], &ports[64..]]
+    );
 }
 
 #[test]
