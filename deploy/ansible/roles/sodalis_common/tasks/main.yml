@@ -27,7 +27,7 @@
 # The marker makes the next run restart the service if this one fails before it has done so.
 - name: Mark the service as outdated by the package  # noqa: no-handler
   ansible.builtin.file:
-    path: /run/sodalis-outdated
+    path: "{{ sodalis_common_outdated_marker }}"
     state: touch
     mode: "0600"
   when: sodalis_common_package is changed
@@ -53,7 +53,7 @@
 
 - name: Mark a collector as outdated by its keys, which only the other roles reload
   ansible.builtin.file:
-    path: /run/sodalis-outdated
+    path: "{{ sodalis_common_outdated_marker }}"
     state: touch
     mode: "0600"
   when:
@@ -106,44 +106,10 @@
 
 - name: Mark the service as outdated by its configuration  # noqa: no-handler
   ansible.builtin.file:
-    path: /run/sodalis-outdated
+    path: "{{ sodalis_common_outdated_marker }}"
     state: touch
     mode: "0600"
   when: sodalis_common_config is changed
 
-- name: Enable and start the service
-  ansible.builtin.systemd:
-    name: sodalis@{{ sodalis_common_role }}
-    enabled: true
-    state: started
-  register: sodalis_common_service
-
-- name: Look for the marker
-  ansible.builtin.stat:
-    path: /run/sodalis-outdated
-  register: sodalis_common_marker
-
-# A first start awaits nothing, because a new group is healthy only once all its voters run.
-- name: Restart a service that was running with earlier files
-  when:
-    - sodalis_common_service.status.ActiveState | default('') == 'active'
-    - sodalis_common_marker.stat.exists
-  block:
-    - name: Restart the service
-      ansible.builtin.systemd:
-        name: sodalis@{{ sodalis_common_role }}
-        state: restarted
-
-    - name: Wait until the service is healthy
-      ansible.builtin.uri:
-        url: "{{ sodalis_common_health_url }}"
-        use_proxy: false
-      register: sodalis_common_health
-      until: sodalis_common_health.status == 200
-      retries: 60
-      delay: 2
-
-- name: Remove the marker
-  ansible.builtin.file:
-    path: /run/sodalis-outdated
-    state: absent
+- name: Start or restart the service
+  ansible.builtin.import_tasks: service.yml
