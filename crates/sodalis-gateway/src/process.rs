@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
@@ -12,7 +13,7 @@ use sodalis_host::{
     wait_for_termination,
 };
 use sodalis_intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_ledger::Participant;
+use sodalis_ledger::{Participant, poll_versions};
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
@@ -27,6 +28,8 @@ use super::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, Report
 /// Tells the supervisor to leave the outputs alone, because the next process continues them. It is
 /// `EX_TEMPFAIL` of `sysexits.h`.
 pub const RESTART_EXIT_STATUS: u8 = 75;
+/// How long a start waits for the groups to serve a version that allows the settings.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[async_trait::async_trait]
 impl ReportSource for Intake {
@@ -59,6 +62,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         Some(config.upload_mbit_per_second),
     )?;
     raise_descriptor_limit()?;
+    fetch_required_versions(&config, &participant).await;
     log_missed_deadlines(&config, &participant.watch_consortium().borrow())?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {
@@ -88,7 +92,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     )?;
     gateway.set_approvals(approvals.get_approvals());
     // After a restart, the blocklist is rebuilt from the results within its expiry.
-    let expiry = std::time::Duration::from_secs(config.blocklist.expiry_seconds);
+    let expiry = Duration::from_secs(config.blocklist.expiry_seconds);
     gateway.get_ledger().set_size_limit(config.max_result_bytes, expiry);
     gateway.get_ledger().register_metrics(prefixed_registry);
     gateway.restore_count_baselines().await;
@@ -199,6 +203,26 @@ pub async fn start_embedded_collector(
         Collector::start_listeners(&settings, listener_host, Arc::new(intake))
     };
     host.run_compute(start).await
+}
+
+/// Asks the groups for newer versions if no known one allows `config`. After the loss of its data
+/// directory, a gateway knows only the versions of its installed file.
+async fn fetch_required_versions(config: &GatewayConfig, participant: &Participant) {
+    let is_allowed = |consortium: &Arc<Consortium>| {
+        let epoch = consortium.get_epoch_at(sodalis_host::get_unix_millis());
+        config.check_seal_deadlines(consortium, epoch).is_ok()
+            && config.blocklist.check_member_bands_at(consortium, epoch).is_ok()
+    };
+    let (history, mut changes) = (participant.get_history(), participant.watch_consortium());
+    if is_allowed(&changes.borrow()) {
+        return;
+    }
+    tracing::warn!("no known configuration version allows the settings; asking the groups");
+    let client = participant.create_client();
+    tokio::select! {
+        never = poll_versions(&client, &history, sodalis_host::get_unix_millis) => match never {},
+        _ = tokio::time::timeout(VERSION_TIMEOUT, changes.wait_for(is_allowed)) => {}
+    }
 }
 
 fn log_missed_deadlines(config: &GatewayConfig, consortium: &Consortium) -> anyhow::Result<()> {

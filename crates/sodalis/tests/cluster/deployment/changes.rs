@@ -234,3 +234,29 @@ impl Deployment {
         }
     }
 }
+
+#[test]
+fn gateway_with_an_empty_disk_fetches_the_version_that_its_settings_need() {
+    let _permit = crate::support::acquire_cluster_permit();
+    let mut deployment = Deployment::start_processes();
+    deployment.wait_for_all_members(deployment.read_consortium().get_genesis().next_epoch);
+    let script = "printf 'min_reporters = 4\\ntiming.seal_deadline_ms = 10000\\n' > change.toml
+        sodalis consortium propose --settings change.toml --sign --config a2/aggregator.toml";
+    let proposal =
+        Proposal::from_output(&deployment.guide.try_script("first", script, &[]).unwrap());
+    deployment.sign_proposal(&proposal, &[2, 3]);
+    deployment.wait_for_record(&proposal);
+
+    for (member, setting) in
+        [("m2", "submission.upload_offset_ms = 8500"), ("m3", "blocklist.min_members = 4")]
+    {
+        let directory = format!("{member}/gateway");
+        deployment.guide.stop_service(&directory, Signal::SIGTERM);
+        let path = deployment.guide.get_path(&directory);
+        let config = std::fs::read_to_string(path.join("gateway.toml")).unwrap();
+        std::fs::write(path.join("gateway.toml"), format!("{setting}\n{config}")).unwrap();
+        std::fs::remove_dir_all(path.join("data")).unwrap();
+        deployment.guide.start_service("gateway", &directory);
+        deployment.wait_for_gateway_text(member, "/v1/epochs/latest");
+    }
+}
