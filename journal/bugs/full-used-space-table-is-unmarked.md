@@ -3,7 +3,8 @@
 - **Found by:** An independent model that tested the detector. The table of ACK sweeps was found by reading.
 - **Symptom:** While spoofed SYNs filled the table of hosts, 50 scanners had no vote, and the result said `truncated: false`.
 - **Cause:** A refused or evicted host counted only towards a warning, or not at all.
-- **Fix:** The report is incomplete for a scan window after the table has lost an attempt, and in each epoch in which a bare segment had no room. Evicted hosts count in the warning.
+- **Fix:** The report is incomplete for a scan window after the table has lost an attempt. Evicted hosts count in the warning.
 - **Rejected:** Marking only if a refused record was no part of a spoofed flood. A prober that fills the table just before a close would learn whether an ordinary client arrived in that time.
-- **Cost:** A spoofed flood, or a crowd of new HTTPS clients, beyond the table's capacity makes reports incomplete for 600 s.
-- **Test:** `report_is_incomplete_while_the_window_lacks_probes_of_used_space` and `report_is_incomplete_if_a_sweep_has_no_room`. Two older tests filled this table and expected no mark. `flood_beyond_the_memory_limit_releases_only_real_sources` now expects it, and the test of the destinations' table turns `scan_used_space` off.
+- **Failed attempt:** Marking also for refused bare segments and HTTPS clients. An independent model that reviewed it showed that 30,000 ordinary ACKs a second then mark every result, which shows their level. Those losses only warn, and remain a known issue.
+- **Cost:** A spoofed flood beyond the table's capacity makes reports incomplete for 600 s.
+- **Test:** `report_is_incomplete_while_the_window_lacks_probes_of_used_space` and `ordinary_bare_segments_leave_the_report_complete`. `flood_beyond_the_memory_limit_releases_only_real_sources` fills this table too, and now expects the mark.

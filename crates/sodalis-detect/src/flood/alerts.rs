@@ -12,7 +12,7 @@ use super::classify::Purpose;
 use super::destinations::{Destinations, Surge};
 use super::light_senders::LightSenders;
 use super::partition::EpochContext;
-use super::regions::{PrefixExcess, has_sudden_rise};
+use super::regions::{PrefixExcess, SuddenRises, compute_min_rise, compute_recent_change};
 use super::senders::Senders;
 use super::traffic_key::{Destination, TrafficKey};
 use super::verdicts::MIN_GROWTH;
@@ -80,18 +80,18 @@ impl LargeSurges {
     pub fn judge_regions<F: AddressFamily>(
         &mut self,
         prefix_excess: &HashMap<TrafficKey, PrefixExcess>,
-        alerts: &Alerts,
+        (alerts, rises): (&Alerts, &mut SuddenRises),
         &EpochContext { surges, rules, .. }: &EpochContext<F>,
         destinations: &Destinations,
     ) {
+        rises.retain_keys(|key| alerts.0.contains_key(key));
         for (key, mut parts) in std::mem::take(&mut self.region_parts) {
             let Some(buckets) = destinations.get_buckets(key) else { continue };
             let (surge, excess) = (&surges.by_key[&key], prefix_excess[&key].compute_total());
             let spread = buckets.find_peak_without(&excess) - (buckets.find_peak() - surge.excess);
-            if spread.get_fraction_of(surge.threshold) >= 1.0
-                && (alerts.0.contains_key(&key)
-                    || has_sudden_rise(buckets, &excess, surge, rules.bucket_count))
-            {
+            let min_rise = compute_min_rise(surge, destinations.get_max_sampling_interval(key));
+            let change = compute_recent_change(buckets, &excess, rules.bucket_count);
+            if min_rise.is_reached_by(spread) && rises.add_change(key, change, min_rise) {
                 parts.iter_mut().for_each(|part| part.merge_buckets(&excess));
                 self.judge_surge(key, &parts, surge.threshold, destinations);
             }

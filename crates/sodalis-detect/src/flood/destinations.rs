@@ -117,6 +117,8 @@ struct Traffic {
     rise_limit: Option<(f32, u32)>,
     /// Whether any record went to used space. Only those count for a region.
     has_used_space: bool,
+    /// Of a region's records that arrived in the open epoch.
+    max_sampling_interval: f32,
 }
 
 /// The traffic that was flowing when its exporter was first heard. It joins the baseline at once.
@@ -267,6 +269,10 @@ impl Destinations {
             warm_up.start_index = Some(warm_up.start_index.map_or(index, |it| it.min(index)));
         }
         traffic.has_used_space |= !row.has_unused_destination();
+        if key.is_region() {
+            traffic.max_sampling_interval =
+                traffic.max_sampling_interval.max(row.estimated_packets / row.samples);
+        }
         traffic.packets.max(traffic.baseline.packets)
     }
 
@@ -278,6 +284,10 @@ impl Destinations {
 
     pub fn get_buckets(&self, key: TrafficKey) -> Option<&Buckets> {
         self.traffic.get(&key).map(|traffic| &traffic.buckets)
+    }
+
+    pub fn get_max_sampling_interval(&self, region: TrafficKey) -> f32 {
+        self.traffic.get(&region).map_or(0.0, |traffic| traffic.max_sampling_interval)
     }
 
     pub fn get_baseline(&self, key: TrafficKey) -> Volume {
@@ -420,6 +430,7 @@ impl Destinations {
         self.traffic.retain(|&key, traffic| {
             let threshold = rules.get_flood_threshold::<F>(key.get_destination());
             (traffic.samples, traffic.packets, traffic.main_address.1) = (0.0, 0.0, 0.0);
+            traffic.max_sampling_interval = 0.0;
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
             if rules.has_baselines() && traffic.rise_limit.is_none() {

@@ -11,6 +11,13 @@ use super::partition::EpochContext;
 use super::traffic_key::TrafficKey;
 use crate::address::AddressFamily;
 
+/// The samples in an epoch by which a region rises in a flood. The lowest noise factor leaves 1,000, which is
+/// about six standard errors of a region with 3,000 samples a second.
+const MIN_RISE_SAMPLES: f32 = 1250.0;
+const MIN_SAMPLE_NOISE_FACTOR: f32 = 0.8;
+/// A daily rise adds to the measured rise of a flood, and takes from its fall. A fall counts this many times.
+const FALL_FACTOR: f32 = 1.25;
+
 /// The traffic above the baselines of the prefixes of one region.
 #[derive(Default)]
 pub struct PrefixExcess {
@@ -58,17 +65,58 @@ impl PrefixExcess {
     }
 }
 
-/// Returns whether the `buckets` of a region without `part` have risen by the threshold of `surge` since
-/// their older half. The daily rise of a large region can exceed its baseline by as much, but more slowly.
-pub fn has_sudden_rise(
-    buckets: &Buckets,
-    part: &Buckets,
-    surge: &Surge,
-    bucket_count: u32,
-) -> bool {
+/// Returns the lowest excess at which a region with `sampling_interval` is flooded by `surge` alone.
+///
+/// The sampling error of a large region exceeds the threshold. The allowance for it must not depend on the
+/// region's ordinary traffic, because a prober could measure it.
+pub fn compute_min_rise(surge: &Surge, sampling_interval: f32) -> MinRise {
+    let packets =
+        MIN_RISE_SAMPLES * surge.noise_factor.max(MIN_SAMPLE_NOISE_FACTOR) * sampling_interval;
+    MinRise { threshold: surge.threshold, packets }
+}
+
+/// A volume must reach `threshold` in its packets or bytes, and also have `packets`.
+#[derive(Clone, Copy)]
+pub struct MinRise {
+    threshold: Volume,
+    packets: f32,
+}
+
+impl MinRise {
+    pub fn is_reached_by(self, volume: Volume) -> bool {
+        volume.get_fraction_of(self.threshold) >= 1.0 && volume.packets >= self.packets
+    }
+}
+
+/// Returns the peak of `buckets` less the mean of their older half, both without `part`.
+pub fn compute_recent_change(buckets: &Buckets, part: &Buckets, bucket_count: u32) -> Volume {
     let indices = bucket_count as usize / 2..bucket_count as usize;
+    let weight = 1.0 / indices.len() as f32;
     let totals = indices.map(|index| buckets.get_total(index) - part.get_total(index));
-    let lowest = totals.reduce(|lowest, it| lowest.combine_with(it, f32::min));
-    let rise = buckets.find_peak_without(part) - lowest.unwrap_or(Volume::ZERO);
-    rise.get_fraction_of(surge.threshold) >= 1.0
+    buckets.find_peak_without(part) - totals.fold(Volume::ZERO, |sum, it| sum + it) * weight
+}
+
+/// The sudden rise with which each region's flood began. The daily rise of a large region can exceed its baseline
+/// by a threshold too, so only a sudden rise starts an alert, and a fall of the same size ends it.
+#[derive(Default)]
+pub struct SuddenRises(HashMap<TrafficKey, Volume>);
+
+impl SuddenRises {
+    /// Records the result of [`compute_recent_change`] for `key`, and returns whether its rise still lasts.
+    pub fn add_change(&mut self, key: TrafficKey, change: Volume, min_rise: MinRise) -> bool {
+        let earlier = self.0.remove(&key);
+        let rise = match min_rise.is_reached_by(change) {
+            true => Some(earlier.unwrap_or_default().combine_with(change, f32::max)),
+            false => earlier.filter(|&rise| {
+                !min_rise.is_reached_by(change * -1.0)
+                    || min_rise.is_reached_by(rise + change * FALL_FACTOR)
+            }),
+        };
+        self.0.extend(rise.map(|rise| (key, rise)));
+        rise.is_some()
+    }
+
+    pub fn retain_keys(&mut self, is_retained: impl Fn(&TrafficKey) -> bool) {
+        self.0.retain(|key, _| is_retained(key));
+    }
 }

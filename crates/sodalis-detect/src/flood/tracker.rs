@@ -19,7 +19,7 @@ use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
 use super::plain;
-use super::regions::PrefixExcess;
+use super::regions::{PrefixExcess, SuddenRises};
 use super::row::FloodRow;
 use super::senders::Senders;
 use super::traffic_key::Destination;
@@ -41,6 +41,7 @@ pub struct FloodTracker<F: AddressFamily> {
     partitions: Vec<Partition<F>>,
     pub contacts: Contacts,
     alerts: Alerts,
+    sudden_rises: SuddenRises,
     /// The last epoch in which reflectors sent from each UDP port.
     reflection_ports: HashMap<u16, Epoch>,
     /// Of the last closed epoch.
@@ -94,6 +95,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             partitions: std::iter::repeat_with(Partition::default).take(PARTITION_COUNT).collect(),
             contacts: Contacts::default(),
             alerts: Alerts::default(),
+            sudden_rises: SuddenRises::default(),
             reflection_ports: HashMap::default(),
             spoofed: SpoofedFloods::default(),
             last_epoch: None,
@@ -270,7 +272,8 @@ impl<F: AddressFamily> FloodTracker<F> {
         rules: &Rules,
         output: &mut Output,
     ) -> Vec<NewVotes> {
-        let Self { contacts, excluded_hosts, partitions, .. } = &*self;
+        let (contacts, excluded_hosts, partitions) =
+            (&self.contacts, &self.excluded_hosts, &self.partitions);
         let row_count = if surges.by_key.is_empty() { 0 } else { self.shrinker.row_count };
         let parallelism = self.parallelism.limit_to_elements(row_count);
         let context = EpochContext { epoch, rules, surges, contacts, excluded_hosts, parallelism };
@@ -292,7 +295,12 @@ impl<F: AddressFamily> FloodTracker<F> {
         let has_alert = |key| large.flooded.contains(&key) || attributed.contains_key(&key);
         let prefix_excess =
             PrefixExcess::compute_by_region(&self.destinations, has_alert, &context);
-        large.judge_regions(&prefix_excess, &self.alerts, &context, &self.destinations);
+        large.judge_regions(
+            &prefix_excess,
+            (&self.alerts, &mut self.sudden_rises),
+            &context,
+            &self.destinations,
+        );
         let LargeSurges { flooded, spoofed, .. } = large;
         self.spoofed = spoofed;
         let no_excess = Buckets::default();

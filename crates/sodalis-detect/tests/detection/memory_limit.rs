@@ -210,11 +210,7 @@ fn preparation_drops_no_probe_below_the_memory_limit() {
 /// The table of destinations holds 17,000 keys. The SYNs reach 11,000 addresses in an epoch, and 24,000 in all.
 #[test]
 fn ordinary_syns_to_many_addresses_of_busy_prefixes_leave_the_report_complete() {
-    // So many clients would fill the table of used space too, which has its own tests.
-    let consortium = DetectionSettings { scan_used_space: false, ..Default::default() };
-    let mut settings = create_settings();
-    settings.detection.memory_limit_mib = 64;
-    let (mut member, mut rng) = (Member::new(&consortium, &settings), SeededRng::seed_from_u64(1));
+    let (mut member, mut rng) = (Member::with_memory_limit(32), SeededRng::seed_from_u64(1));
     for epoch_index in 0..20 {
         let records = (0..96 * 150).map(|index| {
             let source = draw_address(parse_prefix("64.0.0.0/3"), &mut rng);
@@ -245,6 +241,6 @@ fn report_is_incomplete_while_the_window_lacks_probes_of_used_space() {
 }
 
 #[test]
-fn report_is_incomplete_if_a_sweep_has_no_room() {
-    assert_eq!(list_marks_after_used_space_overflow(ACK)[..2], [true, false]);
+fn ordinary_bare_segments_leave_the_report_complete() {
+    assert!(!list_marks_after_used_space_overflow(ACK).contains(&true));
 }

@@ -121,9 +121,10 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The records that arrived while the table was full, and the hosts that it evicted.
     #[serde(skip)]
     pub overflow_count: usize,
-    /// The bare segments of the open epoch that did not fit into `sweeps`.
+    /// The bare segments and HTTPS clients of the open epoch that had no room. Ordinary traffic reaches their
+    /// limits, so a mark would show its level.
     #[serde(skip)]
-    dropped_segment_count: usize,
+    unmarked_count: usize,
     /// The latest `clock` at which the full table lost an attempt.
     #[serde(skip)]
     overflow_time: Option<u32>,
@@ -199,7 +200,7 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_bare_segment(&mut self, segment: FamilyEndpoints<F>, rules: &Rules) {
         let min_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
-        self.dropped_segment_count +=
+        self.unmarked_count +=
             usize::from(!self.sweeps.add_segment(segment, min_count, self.cache_limit));
     }
 
@@ -308,7 +309,8 @@ impl<F: AddressFamily> UsedSpace<F> {
         let candidate = match known.flatten() {
             Some(candidate) => candidate,
             // A spoofed flood fills the table in its first epoch, and then costs no cache miss.
-            None if !admits_host => return self.overflow_count += 1,
+            None if is_full => return self.overflow_count += 1,
+            None if !admits_host => return self.unmarked_count += 1,
             None => {
                 let first_syn = match self.first_syns.entry(row.host) {
                     Entry::Occupied(entry) => Some(entry.remove().to_attempt(row.host)),
@@ -552,9 +554,8 @@ impl<F: AddressFamily> UsedSpace<F> {
         output.add_votes(&voter.finish_votes());
         // The mark depends only on the secret limits, and not on which hosts were refused.
         self.overflow_time = (self.overflow_count > 0).then_some(self.clock).or(self.overflow_time);
-        self.overflow_count += self.dropped_segment_count;
+        self.overflow_count += mem::take(&mut self.unmarked_count);
         output.report.activity.is_incomplete |= mem::take(&mut self.has_lost_detail)
-            | (mem::take(&mut self.dropped_segment_count) > 0)
             || self.overflow_time.is_some_and(|time| self.clock - time < rules.window_epochs)
             || self.connections.lacks_evicted_connections(self.clock, rules);
         self.clock += 1;

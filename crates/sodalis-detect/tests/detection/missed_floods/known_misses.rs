@@ -1,4 +1,4 @@
-//! The missed floods that the README lists as known issues. Each test is expected to fail.
+//! The missed attacks that the README lists as known issues. Each test is expected to fail.
 
 use rand::SeedableRng;
 use sodalis_flow::FlowRecord;
@@ -55,4 +55,24 @@ fn short_flood_in_records_without_times_is_listed() {
     run_idle_epochs(&mut member, 20);
     let flood = flood.into_iter().map(|it| FlowRecord { duration_millis: None, ..it });
     assert!(!list_hosts(&run_records(&mut member, flood)).is_empty(), "no vote");
+}
+
+#[test]
+#[should_panic(expected = "no vote and no mark")]
+fn sweep_after_many_ordinary_segments_is_listed_or_marked() {
+    let create_ack = |source: u32, index: u8| {
+        let source = std::net::Ipv4Addr::from_bits(source).into();
+        let syn = create_syn(source, get_used_address(source, 1, index), 443);
+        FlowRecord { tcp_flags: Some(ACK), bytes: Some(40), sampling_interval: None, ..syn }
+    };
+    let [alone, crowded] = [0, 5000].map(|client_count| {
+        let clients = (0..client_count).map(|index| create_ack((64 << 24) + (index << 10), 1));
+        let sweep = (0..100).map(|index| create_ack((45 << 24) + 1, index));
+        Member::with_memory_limit(4).run_epoch(clients.chain(sweep)).report
+    });
+    assert_eq!(list_hosts(&alone).len(), 1);
+    assert!(
+        list_hosts(&crowded).len() == 1 || crowded.activity.is_incomplete,
+        "no vote and no mark"
+    );
 }

@@ -85,3 +85,29 @@ fn surge_of_single_prefixes_is_no_flood_of_their_region() {
         assert!(floods.iter().all(|it| it.prefix.prefix_len() == 24), "index={index}");
     }
 }
+
+#[test]
+fn sampling_error_of_a_steady_region_gets_no_alert() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    for index in 0..60 {
+        let records = create_spoofed_flood(SPOOFED_SYNS, 2_000_000, 120, &mut rng).into_iter();
+        let sampling_interval = std::num::NonZeroU32::new(16_384);
+        let samples =
+            records.filter(|_| rng.random()).map(|it| FlowRecord { sampling_interval, ..it });
+        let floods = member.run_epoch(samples).evidence.flooded_destinations;
+        assert!(floods.iter().all(|it| it.prefix.prefix_len() == 24), "index={index}");
+    }
+}
+
+#[test]
+fn alert_of_a_region_ends_with_its_flood_during_a_daily_rise() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    for index in 0..150 {
+        let is_flooded = (80..110).contains(&index);
+        let rate = 100_000 + 4000 * index + 300_000 * u64::from(is_flooded);
+        let report =
+            run_records(&mut member, create_spoofed_flood(SPOOFED_SYNS, rate, 120, &mut rng));
+        let has_alert = !report.activity.flood_rates.is_empty();
+        assert!(has_alert == is_flooded || (110..120).contains(&index), "index={index}");
+    }
+}
