@@ -10,6 +10,9 @@
 - **Failed attempt:** Taking the median of a block's short records for the burst also hid 200 real bots of one /24, each with one short record an epoch.
 - **Same records:** Heavy flows of equal size from every address of a /24 are still listed, although a tool that takes its addresses in turn leaves them too.
   So are bursts of varying length from random addresses, which are the records of real senders of short flows.
-- **Cost:** Real bots that fill a /27 and whose samples vary like random draws list only their /24, now also with flow records. The scores on real traffic are unchanged.
+- **Regression:** An independent model that tested the fix found that 96 real UDP flooders in three /27s got no vote at any level, because sampling makes equal flows as uneven as
+  random draws. A heavy record now bypasses the floor again in a range below a /24, and in a single /24 whose kind of traffic gives the /24 no vote. A flood that is spoofed within
+  such a range lists its hosts, as in 0.4.0. `sampled_flooders_that_fill_small_ranges_are_listed` shows it, and the spoofed /27 became an expected failure.
+- **Cost:** Real bots that fill a /24 and whose samples vary like random draws list at most their /24, now also with flow records. UDP bots that fill a /23 get no vote. The scores on real traffic are unchanged.
 - **Test:** `spoofed_flood_with_fixed_ports_lists_no_host`, `spoofed_flood_that_repeats_each_address_lists_no_host` and
   `real_flooder_within_a_flood_with_fixed_ports_is_listed`.

@@ -70,12 +70,24 @@ impl ClockOffsets {
 const MAX_FALSE_DURATION_MILLIS: u32 = 200;
 /// Among the records with this many packets in [`AGE_PERIOD_MILLIS`], some last longer if their times are right.
 const MIN_LASTING_PACKET_COUNT: u64 = 4;
+/// The lowest sampling interval that is recognized in a packet count. Every other exporter has smaller records.
+const MIN_SCALED_PACKET_COUNT: u64 = 16;
+
+/// Returns whether `record` may be one sample whose counts were multiplied by the sampling interval.
+fn may_be_scaled_sample(record: &FlowRecord) -> bool {
+    record.sampling_interval.is_none_or(|interval| interval.get() == 1)
+        && record.packets.is_none_or(|packets| {
+            packets >= MIN_SCALED_PACKET_COUNT && record.bytes.unwrap_or(0).is_multiple_of(packets)
+        })
+}
 
 /// Finds out whether an exporter states no real durations, because it writes one time into both fields, or its
 /// uptimes are in seconds. Its records of a whole active timeout would count as bursts.
 #[derive(Default)]
 pub(crate) struct DurationCheck {
     has_real_duration: bool,
+    /// Whether some record was no scaled single sample, whose duration of 0 is true.
+    has_unscaled_record: bool,
     /// The arrival of its first short record with [`MIN_LASTING_PACKET_COUNT`].
     first_unix_millis: Option<u64>,
     is_confirmed: bool,
@@ -99,7 +111,9 @@ impl DurationCheck {
             let first_millis = *self.first_unix_millis.get_or_insert(arrival.unix_millis);
             self.is_confirmed |= arrival.unix_millis.abs_diff(first_millis) >= AGE_PERIOD_MILLIS;
         }
-        if self.is_confirmed || settings.export_interval.is_some() {
+        self.has_unscaled_record =
+            self.has_unscaled_record || !records.iter().all(may_be_scaled_sample);
+        if self.has_unscaled_record && (self.is_confirmed || settings.export_interval.is_some()) {
             records
                 .iter_mut()
                 .filter(|it| it.packets > Some(1))

@@ -5,6 +5,7 @@
 //! its *zone* of 16 sources, and in its *block* of 256 sources. The highest estimate applies.
 
 use super::buckets::TICKS_PER_EPOCH;
+use super::classify::Purpose;
 use super::row::{FloodRow, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::{RaisedZones, SOURCES_PER_BLOCK, compute_poisson_quantile};
@@ -17,6 +18,8 @@ const FALSE_VOTE_PROBABILITY: f64 = 3e-7;
 const MIN_HOST_COUNT: usize = 16;
 /// The smallest spoofed range that is recognized: an IPv4 /27.
 const MIN_RANGE_SIZE: usize = 32;
+/// The smallest range whose heavy flows may be spoofed: an IPv4 /24. Real hosts fill smaller ones.
+const MIN_FLOW_RANGE_SIZE: usize = 256;
 /// The fewest sources that show each other's noise: an IPv4 /21.
 const MIN_RANGE_SOURCE_COUNT: usize = 8;
 /// The most samples of one draw of a source address, unless the records of its block show longer bursts.
@@ -50,6 +53,8 @@ pub struct Floors {
     draw_size: DrawSize,
     /// Whether noise hits most hosts.
     is_dense: bool,
+    /// Whether a record with more than [`MAX_DRAW_SAMPLES`] reaches every floor.
+    has_real_flows: bool,
 }
 
 impl Floors {
@@ -60,7 +65,9 @@ impl Floors {
         let is_flow = |row: &FloodRow<F>| {
             row.samples > max && row.samples >= floor * typical && !row.is_folded()
         };
-        count_draws(rows, self.draw_size) >= floor || (!self.is_dense && rows.iter().any(is_flow))
+        count_draws(rows, self.draw_size) >= floor
+            || (!self.is_dense && rows.iter().any(is_flow))
+            || (self.has_real_flows && rows.iter().any(is_heavy_flow))
     }
 
     /// Returns this source, if noise could give it `min_samples`.
@@ -117,7 +124,7 @@ pub fn visit_sources<F: AddressFamily>(
                 zone_means = Means { host: host.max(zone_host), source: source.max(zone_source) };
             }
             for rows in split_by_prefix(zone, source_shift) {
-                let mut means = zone_means;
+                let (mut means, mut has_real_flows) = (zone_means, false);
                 if rows.len() >= MIN_HOST_COUNT && !has_even_flows(rows) {
                     let size = measure_range(rows, 0).max(MIN_RANGE_SIZE);
                     let host_count = split_by_prefix(rows, 0).count();
@@ -126,11 +133,12 @@ pub fn visit_sources<F: AddressFamily>(
                         _ => 0.0,
                     };
                     means.host = means.host.max(estimate_mean(rows, 0, size) + dropped_mean);
+                    has_real_flows = 2 * host_count >= size && is_small_range(rows, zone, size);
                 }
                 if cached.0 != means {
                     cached = (means, compute_floors::<F>(means, draw_size));
                 }
-                visit(rows, cached.1);
+                visit(rows, Floors { has_real_flows, ..cached.1 });
             }
         }
     }
@@ -191,8 +199,32 @@ fn find_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
 fn has_even_flows<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
     let (min, max) = (split_by_prefix(rows, 0).map(sum_samples))
         .fold((f32::INFINITY, 0_f32), |(min, max), it| (min.min(it), max.max(it)));
-    max - min <= min.sqrt()
-        && rows.iter().all(|it| it.samples > MAX_DRAW_SAMPLES && !it.is_folded())
+    max - min <= min.sqrt() && rows.iter().all(is_heavy_flow)
+}
+
+fn is_heavy_flow<F: AddressFamily>(row: &FloodRow<F>) -> bool {
+    row.samples > MAX_DRAW_SAMPLES && !row.is_folded()
+}
+
+/// Returns whether real hosts may fill the range of `size` hosts that has `rows`, which are one source of `zone`.
+/// Sampling makes their flows as uneven as random draws.
+fn is_small_range<F: AddressFamily>(
+    rows: &[FloodRow<F>],
+    zone: &[FloodRow<F>],
+    size: usize,
+) -> bool {
+    // Other purposes give a source no vote, so the flood would have none at any level.
+    let needs_host_vote = |row: &FloodRow<F>| {
+        !matches!(row.purpose, Purpose::Control | Purpose::Amplified) && is_heavy_flow(row)
+    };
+    let has_dense_sibling = || {
+        split_by_prefix(zone, 2 * F::LEVEL_BITS).any(|other| {
+            other[0].get_source() == rows[0].get_source() ^ 1
+                && split_by_prefix(other, 0).nth(size / 4).is_some()
+        })
+    };
+    size < MIN_FLOW_RANGE_SIZE
+        || (size == MIN_FLOW_RANGE_SIZE && rows.iter().any(needs_host_vote) && !has_dense_sibling())
 }
 
 /// Returns an upper estimate of the mean of `size` Poisson variables, of which `counts` are not 0.
@@ -221,5 +253,5 @@ fn compute_floors<F: AddressFamily>(means: Means, draw_size: DrawSize) -> Floors
     let subnet_mean = means.host * (1 << F::LEVEL_BITS) as f32;
     let [host, subnet, source] = [means.host, subnet_mean, means.source]
         .map(|mean| compute_poisson_quantile(mean.into(), FALSE_VOTE_PROBABILITY) as f32);
-    Floors { host, subnet, source, draw_size, is_dense: means.host > 1.0 }
+    Floors { host, subnet, source, draw_size, is_dense: means.host > 1.0, has_real_flows: false }
 }

@@ -152,3 +152,30 @@ fn exporter_whose_records_never_last_has_no_times() {
         assert_eq!(has_warning, expected_millis[1] == 60_000);
     }
 }
+
+#[test]
+fn scaled_single_samples_keep_their_duration() {
+    // Each record has its packets, bytes and sampling interval.
+    for (first_record, expected_millis) in [
+        ([1000, 1_400_000, 1], 0),
+        ([512, 512 * 41, 1], 0),
+        ([2000, 81_000, 1], 60_000),
+        ([1000, 1_400_000, 100], 60_000),
+        ([5, 7000, 1], 60_000),
+    ] {
+        let mut decoder = TestDecoder(Decoder::new(parse_policy(&["address = '0.0.0.0/0'"])));
+        let records = [(0, first_record), (70, [1000, 40_000, 1])];
+        let [_, duration] = records.map(|(seconds, [packets, bytes, interval])| {
+            let millis = EXPORT_MILLIS + 1000 * seconds;
+            let fields = [
+                (2, 4, packets),
+                (1, 4, bytes),
+                (34, 4, interval),
+                (152, 8, millis),
+                (153, 8, millis),
+            ];
+            decoder.decode_at(seconds, &encode_flow(&fields))[0].duration_millis
+        });
+        assert_eq!(duration, Some(expected_millis), "{first_record:?}");
+    }
+}

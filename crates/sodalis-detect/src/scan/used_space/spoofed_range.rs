@@ -10,8 +10,10 @@ const SAMPLES_PER_SOURCE: usize = 16;
 /// Noise that gives some host enough attempts has hit most hosts, so a zone with fewer hits among one
 /// host of each source has none.
 const MIN_HIT_COUNT: usize = 3;
-/// The hosts of the smallest spoofed range that is recognized: an IPv4 /27.
+/// The hosts that are compared with each other: an IPv4 /27.
 const MIN_RANGE_SIZE: usize = 32;
+/// The hosts of the smallest spoofed range that is recognized: an IPv4 /24. Real scanners fill smaller ones.
+const MIN_SPOOFED_HOST_COUNT: usize = 256;
 /// The attempts of three quarters of a range's hosts from which it is spoofed. Ordinary clients have fewer.
 const MIN_RANGE_ATTEMPT_COUNT: usize = 2;
 /// The fewest sources that show each other's noise: an IPv4 /21.
@@ -39,13 +41,24 @@ impl<C: Fn(u64) -> usize> RangeFloors<C> {
             let ranges =
                 sources.map(|source| (source << host_bits) | (first_host % (1 << host_bits)));
             // Where noise is at the limit of being recognized, it is so in only some of the sources.
-            let mut noisy_ranges = ranges.filter(|&it| self.compute_floor::<F>(it) > 0);
-            let is_wide =
-                floor > 0 && noisy_ranges.nth(MIN_RANGE_SOURCE_COUNT * 3 / 4 - 1).is_some();
+            let mut noisy_ranges = ranges.clone().filter(|&it| self.compute_floor::<F>(it) > 0);
+            let mut filled_ranges = ranges.filter(|&it| self.is_in_filled_range(it));
+            let is_wide = floor > 0
+                && noisy_ranges.nth(MIN_RANGE_SOURCE_COUNT * 3 / 4 - 1).is_some()
+                && filled_ranges.nth(MIN_RANGE_SOURCE_COUNT - 1).is_some();
             (first_host, floor, if is_wide { Depth::Noise } else { Depth::Source })
         });
         self.latest = Some((first_host, floor, depth));
         if (self.count_attempts)(host) >= floor { Depth::Host } else { depth }
+    }
+
+    /// Returns whether a quarter of each range among the [`MIN_SPOOFED_HOST_COUNT`] hosts around `host` has attempts.
+    fn is_in_filled_range(&self, host: u64) -> bool {
+        let first_host = host - host % MIN_SPOOFED_HOST_COUNT as u64;
+        (first_host..).take(MIN_SPOOFED_HOST_COUNT).step_by(MIN_RANGE_SIZE).all(|first_host| {
+            let hosts = (first_host..).take(MIN_RANGE_SIZE);
+            hosts.filter(|&it| (self.count_attempts)(it) > 0).nth(MIN_RANGE_SIZE / 4 - 1).is_some()
+        })
     }
 
     /// Returns the attempts from which a host of the range at `first_host` is not noise.
@@ -57,6 +70,9 @@ impl<C: Fn(u64) -> usize> RangeFloors<C> {
             if quiet_count >= MIN_RANGE_SIZE / 4 {
                 return 0;
             }
+        }
+        if !self.is_in_filled_range(first_host) {
+            return 0;
         }
         let median = *counts.select_nth_unstable(MIN_RANGE_SIZE / 2).1 as f64;
         // A median is less precise than a mean, and is rounded.

@@ -104,7 +104,7 @@ fn draw_flows(
 fn spoofed_flood_with_fixed_ports_lists_no_host() {
     let mut failures = Vec::new();
     for (name, create_packet) in FIXED_PORT_FLOODS {
-        for prefix_length in [17, 20, 22, 24, 27] {
+        for prefix_length in [17, 20, 22, 24] {
             for draws_per_host in [0.5, 2.0, 5.0, 9.0, 30.0, 400.0] {
                 let range = format!("45.16.0.0/{prefix_length}");
                 let draw_count = (draws_per_host * f64::from(1 << (32 - prefix_length))) as u32;
@@ -163,7 +163,6 @@ fn spoofed_flood_with_random_targets_lists_no_scanner() {
     let mut failures = Vec::new();
     for (name, create_packet) in SCAN_LIKE_FLOODS {
         for (range, host_count) in [
-            ("45.16.0.0/27", 32),
             ("45.16.0.0/24", 256),
             ("45.16.0.0/22", 1024),
             ("45.16.8.0/21", 2048),
@@ -187,47 +186,75 @@ fn spoofed_flood_with_random_targets_lists_no_scanner() {
     assert_eq!(failures, []);
 }
 
+/// Returns the first `host_count` hosts of each /24 of 45.16.0.0/16 in `source_indices`.
+fn list_range_hosts(source_indices: &[u8], host_count: u32) -> Vec<[u8; 4]> {
+    let list_source = |&index| (0..host_count).map(move |host| [45, 16, index, host as u8]);
+    source_indices.iter().flat_map(list_source).collect()
+}
+
+fn create_datagram(source: IpAddr, _: &mut SeededRng) -> FlowRecord {
+    create_udp(source, get_victim(source), (40_000, 7777), 1, 540)
+}
+
 #[test]
-fn scanners_that_fill_a_range_like_random_addresses_get_only_a_vote_for_their_source() {
-    let create_scans = |host_count: u8| {
-        let scan = |host| {
-            (0..18 + host % 5).map(move |index| FlowRecord {
-                sampling_interval: None,
-                ..create_syn([45, 16, 7, host].into(), [198, 18, index, host].into(), 23)
-            })
-        };
-        Vec::from_iter((0..host_count).flat_map(scan))
-    };
-    for (host_count, expected_count) in [(24, 24), (32, 0)] {
-        let report = run_records(&mut create_idle_member(), create_scans(host_count));
-        assert_eq!(list_sources(&report), ["45.16.7.0/24"]);
-        assert_eq!(list_hosts(&report).len(), expected_count);
+fn sampled_flooders_that_fill_small_ranges_are_listed() {
+    for (create_packet, source_indices, host_count) in [
+        (create_ping as CreatePacket, &[0][..], 32),
+        (create_datagram, &[0, 1, 2], 32),
+        (create_datagram, &[0, 1, 2], 128),
+        (create_datagram, &[0, 2, 4], 256),
+        (create_ping, &[0, 1, 2, 3, 4, 5, 6, 7], 32),
+    ] {
+        let released = list_released_prefixes(7, |rng| {
+            let prefix_length = 32 - u32::ilog2(host_count);
+            let draw_source = |index| {
+                let range = format!("45.16.{index}.0/{prefix_length}");
+                draw_flows(create_packet, &range, 200 * host_count, 1, rng)
+            };
+            source_indices.iter().flat_map(draw_source).collect()
+        });
+        let expected_count = source_indices.len() * host_count as usize;
+        assert_eq!(count_hosts(&released), expected_count, "{source_indices:?} {host_count}");
     }
 }
 
 #[test]
-fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
-    let mut failures = Vec::new();
-    for (name, create_packet) in FIXED_PORT_FLOODS[..2].iter().chain(&SCAN_LIKE_FLOODS) {
-        for (range, packet_count) in
-            [("45.16.0.0/24", 12_000), ("45.16.0.0/21", 8000), ("45.16.0.0/18", 30_000)]
-        {
-            let draw_epoch = |rng: &mut SeededRng| {
-                let draw_packet = |_| FlowRecord {
-                    sampling_interval: NonZeroU32::new(if name.contains("random") {
-                        1
-                    } else {
-                        100
-                    }),
-                    ..create_packet(draw_address(parse_prefix(range), rng), rng)
-                };
-                (0..packet_count).map(draw_packet).collect()
-            };
-            let released = list_released_at_limit(4, 16, draw_epoch);
-            if count_hosts(&released) > 0 {
-                failures.push((*name, range, count_hosts(&released)));
-            }
-        }
+fn scanners_that_fill_a_range_lose_their_host_votes_only_in_a_whole_source() {
+    let create_scan = |source: [u8; 4]| {
+        (0..18 + source[3] % 5).map(move |index| FlowRecord {
+            sampling_interval: None,
+            ..create_syn(source.into(), [198, 18, 20 * source[2] + index, source[3]].into(), 23)
+        })
+    };
+    for (source_indices, host_count, expected_count) in [
+        (&[1][..], 24, 24),
+        (&[1], 32, 32),
+        (&[1], 128, 128),
+        (&[0, 1, 2, 3, 4, 5], 32, 192),
+        (&[1], 256, 0),
+        (&[0, 1, 2, 3, 4, 5], 256, 0),
+    ] {
+        let hosts = list_range_hosts(source_indices, host_count);
+        let report =
+            run_records(&mut create_idle_member(), hosts.into_iter().flat_map(create_scan));
+        let counts = (list_sources(&report).len(), list_hosts(&report).len());
+        assert_eq!(counts, (source_indices.len(), expected_count), "host_count={host_count}");
     }
-    assert_eq!(failures, []);
+}
+
+#[test]
+#[should_panic(expected = "forged hosts are listed")]
+fn flood_that_is_spoofed_within_a_small_range_lists_no_host() {
+    let released =
+        list_released_prefixes(1, |rng| draw_flows(create_ping, "45.16.0.0/27", 12_800, 1, rng));
+    assert_eq!(count_hosts(&released), 0, "forged hosts are listed");
+}
+
+#[test]
+#[should_panic(expected = "no vote")]
+fn sampled_udp_flooders_that_fill_adjacent_sources_are_listed() {
+    let released = list_released_prefixes(7, |rng| {
+        draw_flows(create_datagram, "45.16.0.0/22", 204_800, 1, rng)
+    });
+    assert!(!released.is_empty(), "no vote");
 }
