@@ -161,3 +161,4 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Bugs that fault tests found](fault-bugs.md)
 - [Failures in the simulation's sweeps](seed-failures.md)
 - [Four groups on separate machines](four-groups-on-machines.md)
+- [What the fixes of 0.4.1 cost in speed](cost-of-0.4.1.md)
