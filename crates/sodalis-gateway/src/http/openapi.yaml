@@ -448,6 +448,9 @@ paths:
         - { name: range, in: query, description: The same for a prefix., schema: { type: string } }
         - { name: contains, in: query, description: False selects the bans inside it., schema: { type: boolean } }
         - { name: value, in: query, description: Selects exactly this ban., schema: { type: string } }
+        - { name: limit, in: query, description: The size of a page in the order of the ids., schema: { type: integer, minimum: 0 } }
+        - { name: offset, in: query, description: The number of bans before the page., schema: { type: integer, minimum: 0 } }
+        - { name: id_gt, in: query, description: Selects the bans with a greater id., schema: { type: integer, minimum: 0 } }
         - $ref: "#/components/parameters/decisionFilter"
       responses:
         "200":

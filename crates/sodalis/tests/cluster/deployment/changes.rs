@@ -149,6 +149,19 @@ impl Deployment {
         self.wait_for_record(&proposal);
     }
 
+    /// The removal is refused while group c is down, so its `operator` runs just for that step.
+    pub(super) fn remove_group_after_return_of(&mut self, operator: Operator) {
+        let error =
+            self.guide.try_block("first", ("Remove a group", 0), &[("NODE", "a2")]).unwrap_err();
+        assert!(error.contains("group c is not healthy"), "{error}");
+        for number in 1..=3 {
+            self.guide.start_service("aggregator", &format!("{}/c{number}", operator.directory));
+        }
+        self.wait_for_healthy_groups();
+        self.remove_group();
+        self.kill_group(operator);
+    }
+
     pub(super) fn add_group(&mut self) {
         let proposal = self.sign_fourth_group();
         self.admit_operator(ADD_GROUP, self.operators[3], &proposal);

@@ -392,8 +392,9 @@ fn follow_guide(waits_for_versions: bool) {
         // Results now need both new operators.
         deployment.kill_group(deployment.operators[1]);
     } else {
+        let replaced_operator = deployment.operators[2];
         deployment.replace_group();
-        deployment.remove_group();
+        deployment.remove_group_after_return_of(replaced_operator);
         deployment.add_group_too_early();
     }
     deployment.wait_for_all_members(deployment.get_current_epoch());
