@@ -291,7 +291,7 @@ impl GroupEvidence {
     fn spares_suspect(&self, suspicion: &Suspicion) -> bool {
         let may_have_contacts =
             self.doubt_count > 0 || self.verified_count < MIN_VERIFIED_SUSPECT_COUNT;
-        (suspicion.may_lack_contact && may_have_contacts)
+        (suspicion.may_have_dropped_contact && may_have_contacts)
             || (suspicion.may_lack_history && self.doubt_count >= self.suspect_count)
     }
 }

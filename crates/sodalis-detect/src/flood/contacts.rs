@@ -5,6 +5,7 @@
 //!
 //! Each kind of contact has its own table. A full one keeps a sample by hash, so it still knows exactly for some
 //! senders whether they are contacts, and [`super::attribution`] judges the others by those.
+//! A full table of peers also gets a Bloom filter, which shows that most other senders are no contacts.
 
 use std::mem;
 
@@ -25,6 +26,8 @@ use crate::settings::{Rules, Structure};
 
 /// The memory of one slot of a hash table.
 const SLOT_BYTES: usize = 5;
+/// The six filters of a family take 1% of its memory, which [`Rules::get_budget_bytes`] leaves unassigned.
+const FILTER_BUDGET_DIVISOR: usize = 30;
 /// Set in the contacts of servers. They are many, and a collision with one would excuse any suspect.
 const IS_SERVER: u32 = 1 << 31;
 /// Set in those of [`FamilyCounts::datagram_contacts`] that are of [`ContactKind::Request`].
@@ -108,12 +111,48 @@ pub fn is_voluntary(record: &FlowRecord) -> bool {
     }
 }
 
+/// A Bloom filter with three bits of one word for each contact.
+struct ContactFilter {
+    words: Vec<u64>,
+    /// Makes the false positives of two tables with the same contacts independent.
+    kind: ContactKind,
+}
+
+impl ContactFilter {
+    fn from_contacts(contacts: &HashSet<u32>, kind: ContactKind, rules: &Rules) -> Self {
+        let word_count = rules.count_fitting::<u64>(Structure::Contacts) / FILTER_BUDGET_DIVISOR;
+        let mut filter = Self { words: vec![0; word_count], kind };
+        contacts.iter().for_each(|&contact| filter.add_contact(contact));
+        filter
+    }
+
+    /// Returns the index of the word of `contact`, and the mask of its bits.
+    fn locate_contact(&self, contact: u32) -> (usize, u64) {
+        let hash_contact = |seed| hash_peer(contact.into(), 2 * self.kind as u64 + seed);
+        let mask =
+            [0, 6, 12].iter().fold(0, |mask, shift| mask | 1 << (hash_contact(1) >> shift & 63));
+        (hash_contact(0) as usize % self.words.len(), mask)
+    }
+
+    fn add_contact(&mut self, contact: u32) {
+        let (index, mask) = self.locate_contact(contact);
+        self.words[index] |= mask;
+    }
+
+    fn matches_contact(&self, contact: u32) -> bool {
+        let (index, mask) = self.locate_contact(contact);
+        self.words[index] & mask == mask
+    }
+}
+
 /// The contacts of one kind from some epochs.
 #[derive(Default)]
 struct Generation {
     contacts: HashSet<u32>,
     /// It keeps only the contacts with this many trailing zero bits.
     sampling_bits: u32,
+    /// All contacts, once `contacts` is a sample.
+    filter: Option<ContactFilter>,
 }
 
 impl Generation {
@@ -121,12 +160,23 @@ impl Generation {
         contact.trailing_zeros() >= self.sampling_bits
     }
 
+    fn may_have_dropped_contact(&self, contact: u32) -> bool {
+        !self.covers_contact(contact)
+            && self.filter.as_ref().is_none_or(|filter| filter.matches_contact(contact))
+    }
+
     #[inline]
-    fn add_contact(&mut self, contact: u32, capacity: usize) {
+    fn add_contact(&mut self, contact: u32, kind: ContactKind, capacity: usize, rules: &Rules) {
+        if let Some(filter) = &mut self.filter {
+            filter.add_contact(contact);
+        }
         if self.covers_contact(contact) {
             self.contacts.insert(contact);
         }
         while self.contacts.len() >= capacity {
+            if self.sampling_bits == 0 && kind != ContactKind::Server {
+                self.filter = Some(ContactFilter::from_contacts(&self.contacts, kind, rules));
+            }
             self.sampling_bits += 1;
             let contacts = mem::take(&mut self.contacts).into_iter();
             self.contacts = contacts.filter(|&it| self.covers_contact(it)).collect();
@@ -150,7 +200,12 @@ impl Contacts {
         use ContactKind::{Connection, Datagram, Request, Server};
         let capacities = [Server, Connection, Request, Datagram].map(|it| it.get_capacity(rules));
         let mut add_contact = |kind: ContactKind, contact| {
-            self.tables[kind as usize][0].add_contact(contact, capacities[kind as usize]);
+            self.tables[kind as usize][0].add_contact(
+                contact,
+                kind,
+                capacities[kind as usize],
+                rules,
+            );
         };
         for contact in counts.contacts.iter().map(|it| it.0) {
             add_contact(if contact & IS_SERVER == 0 { Connection } else { Server }, contact);
@@ -169,8 +224,22 @@ impl Contacts {
 
     /// Returns whether a contact that would excuse the `rows` of one sender may have been lost.
     pub fn may_lack_contact<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> bool {
+        self.is_contact_unknown(rows, |generation, contact| !generation.covers_contact(contact))
+    }
+
+    /// Returns whether the filters leave it possible that the contact of any of `rows` has been lost.
+    pub fn may_have_dropped_contact<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> bool {
+        rows.chunks(1).any(|row| self.is_contact_unknown(row, Generation::may_have_dropped_contact))
+    }
+
+    /// `is_unknown` returns whether one generation cannot tell if it had a contact.
+    fn is_contact_unknown<F: AddressFamily>(
+        &self,
+        rows: &[FloodRow<F>],
+        is_unknown: impl Fn(&Generation, u32) -> bool,
+    ) -> bool {
         let is_uncovered = |kind: ContactKind, contact| {
-            !self.tables[kind as usize].iter().all(|it| it.covers_contact(contact))
+            self.tables[kind as usize].iter().any(|it| is_unknown(it, contact))
         };
         let peer_tables = &self.tables[ContactKind::Connection as usize];
         let has_outbound_flows = peer_tables.iter().any(|it| !it.contacts.is_empty());
@@ -183,6 +252,7 @@ impl Contacts {
             || rows.iter().all(|row| {
                 let contact = hash_peer(row.get_host(), row.get_destination_prefix());
                 is_uncovered(ContactKind::from_row(row), contact)
+                    && is_uncovered(ContactKind::Connection, contact)
             })
     }
 

@@ -53,6 +53,8 @@ pub struct Suspicion {
     pub request_port: Option<u16>,
     /// Its part of the proof that the ports of its group are random. It is 1 if none is needed.
     pub proof: f32,
+    /// Whether `may_lack_contact` holds, and the filters of contacts do not refute it.
+    pub may_have_dropped_contact: bool,
     /// Whether the member may have lost a contact with it, or the entry by which it is an established sender.
     pub may_lack_contact: bool,
     pub may_lack_history: bool,
@@ -248,6 +250,8 @@ impl<F: AddressFamily> Case<'_, F> {
         let has_slow_flows = self.flows.count > 1
             && self.flows.flow_rate < STREAM_RATES[1]
             && (profile.length.is_none() || profile.size <= Size::Small);
+        let may_lack_contact = (!is_crafted && shape != Shape::Control)
+            && self.context.contacts.may_lack_contact(self.rows);
         let suspicion = Suspicion {
             is_certain,
             is_slow: is_stream
@@ -258,8 +262,9 @@ impl<F: AddressFamily> Case<'_, F> {
             is_like_client: is_like_client && !is_crafted,
             request_port: profile.port.filter(|_| matches!(shape, Shape::ManyFlows | Shape::Spray)),
             proof,
-            may_lack_contact: (!is_crafted && shape != Shape::Control)
-                && self.context.contacts.may_lack_contact(self.rows),
+            may_lack_contact,
+            may_have_dropped_contact: may_lack_contact
+                && self.context.contacts.may_have_dropped_contact(self.rows),
             may_lack_history: (!is_crafted && !shape.is_reflection())
                 && (sender.history.is_upper_bound && sender.growth <= MAX_FORGOTTEN_GROWTH),
         };

@@ -262,3 +262,44 @@ fn no_fault_lists_a_usual_server() {
         assert_eq!(listed_counts, [[0, 0], [0, 300]].into(), "seed={seed}");
     }
 }
+
+/// Returns the hosts that are listed among 20 bots, and among 500 reflectors beside 12 asked servers, after
+/// `contact_count` outbound records of other /24s. A table of UDP contacts has 3,584 entries.
+fn count_listed_after_overflow(
+    contact_count: u32,
+    create_outbound: fn(u32) -> FlowRecord,
+) -> [[usize; 2]; 2] {
+    let bots = list_spread_hosts(ATTACKER, 20).zip(0..).flat_map(|(bot, bot_index)| {
+        (0..200).map(move |index: u16| {
+            let ports = (10_000 + 200 * bot_index + index, 20_000 + 97 * index);
+            create_udp(bot, VICTIM, ports, 1, (100 + 6 * index).into())
+        })
+    });
+    let answers = [create_answers(INNOCENT, 12, 161, 5), create_answers(ATTACKER, 500, 161, 5)];
+    [bots.collect(), answers.concat()].map(|records| {
+        count_listed(&answer_after_outbound_records(8, contact_count / 5, create_outbound, records))
+    })
+}
+
+fn assert_attackers_are_listed(contact_count: u32) {
+    for create_outbound in OUTBOUND_KINDS {
+        let counts @ [[_, bot_count], [innocent_count, reflector_count]] =
+            count_listed_after_overflow(contact_count, create_outbound);
+        assert_eq!(innocent_count, 0, "contact_count={contact_count}");
+        assert!(
+            bot_count >= 19 && reflector_count >= 480,
+            "missed attackers: {counts:?}, contact_count={contact_count}"
+        );
+    }
+}
+
+#[test]
+fn contacts_of_other_prefixes_hide_no_attackers() {
+    [0, 5000, 16_000, 20_000].into_iter().for_each(assert_attackers_are_listed);
+}
+
+#[test]
+#[should_panic(expected = "missed attackers")]
+fn contacts_that_saturate_the_filter_hide_no_attackers() {
+    assert_attackers_are_listed(500_000);
+}
