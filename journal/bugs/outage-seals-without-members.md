@@ -8,3 +8,13 @@
 - **Rejected:** restarting only the 3 s deadline. After an outage, gateways retry up to 4 s apart. Also rejected: a clock that starts with the leadership, which would delay each ordinary change of leader.
 - **Cost:** if a member is really down, the epochs that close within 10 s of an outage wait for it until then, or fail. No format or message changes. A group that still runs 0.4.0 seals early, but every manifest has the union of three seals.
 - **Tests:** `sodalis-simulation/tests/outages.rs`. Its three short tests failed before the fix. The extended one ends kills, pauses, cuts and isolations at 100 instants. It has not been run to its end.
+
+## Regression: one stopped gateway failed every epoch
+
+- **Found by** an independent model that tested the fix.
+- **Symptom:** two of four groups paused for 2 s in turn, never together, and one gateway was stopped. Every epoch failed 20 s after its close. 0.4.0 published them.
+- **Cause:** the wait needed 10 s of unbroken contact with the same groups, so each stall restarted it. A failed epoch leaves its members expected, so the next one failed too.
+- **Fix:** every voter also keeps the last 32 intervals in which each other group worked. The leader adds up the time in which any quorum worked, since the close or within the last 10 s, whichever is longer. Stalls that leave a quorum extend no wait. After real interruptions, the wait ends once the sum is 10 s. That seal ends the expectation of the stopped gateway.
+- **Rejected:** a sum that only the leader keeps, because a stall often changes the leader. Also rejected: counting a failed epoch as a missed seal, because one of three groups can fail epochs, and could then have members left out.
+- **Cost:** an interruption counts only from its detection, which takes 0.6 to 1.6 s. While a quorum works for less than half of the time, a stopped gateway still fails every epoch.
+- **Tests:** the `stopped_gateway_*` tests in `outages.rs`. Two of them fail without the earlier intervals. The one for the remaining case is an expected failure.

@@ -1,8 +1,9 @@
 //! Whenever an outage of groups ends, each epoch has all healthy members or fails.
+//! Faults that leave a quorum fail no epoch, even while a gateway is down.
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rayon::prelude::*;
 use sodalis_protocol::GroupId::{A, B, C, D};
 use sodalis_protocol::ledger::Status;
@@ -12,6 +13,7 @@ use sodalis_simulation::cluster::group_faults::GroupFault;
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::run_simulation;
+use tokio::time::sleep;
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 const MEMBER_COUNT: usize = 7;
@@ -99,6 +101,87 @@ fn outage_of_two_of_three_groups_leaves_out_no_member() {
 #[test]
 fn outage_that_outlasts_the_window_leaves_out_no_member() {
     check_outages(GroupSet::FOUR, &[C, D], &FAULTS[..1], &[204_000]);
+}
+
+/// Runs `inject_faults` from a close on, and stops one gateway 5 s later. Checks that the next three
+/// epochs are published with all other members.
+fn check_stopped_gateway(groups: GroupSet, seed: u64, inject_faults: impl AsyncFn(&Cluster)) {
+    let report = run_simulation(seed, async |world| {
+        world.set_groups(groups);
+        let shape = ClusterShape { member_count: MEMBER_COUNT, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        cluster.sleep_until_offset(0).await;
+        let stop_gateway = async {
+            cluster.sleep_until_offset(5_000).await;
+            cluster.gateways[MEMBER_COUNT - 1].cut_power();
+            [0, 1, 2].map(|offset| cluster.get_current_epoch() + offset)
+        };
+        let (epochs, ()) = join(stop_gateway, inject_faults(&cluster)).await;
+        cluster.wait_for_result(epochs[2]).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        for epoch in epochs {
+            let result = results.iter().find(|it| it.epoch == epoch);
+            let summary = result.map(|it| (it.status, it.contributors.len()));
+            if summary != Some((Status::Published, MEMBER_COUNT - 1)) {
+                world.report_violation("outage", format_args!("epoch {epoch} is {summary:?}"));
+            }
+        }
+    });
+    let violations = Vec::from_iter(report.violations.iter().map(ToString::to_string));
+    assert!(violations.is_empty(), "seed {seed}: {}", violations.join("\n"));
+}
+
+/// Pauses one of `groups` after the other for `pause_millis`, every 4.5 s for 54 s.
+async fn pause_groups_in_turn(cluster: &Cluster, groups: &[GroupId], pause_millis: u64) {
+    for &group in groups.iter().cycle().take(12) {
+        let duration = Duration::from_millis(pause_millis);
+        GroupFault::AllNodes(Fault::Pause).inject_into(cluster, group, duration).await;
+        sleep(Duration::from_millis(4_500) - duration).await;
+    }
+}
+
+#[test]
+fn stopped_gateway_fails_no_epoch_while_groups_pause_in_turn() {
+    [1_000, 2_000, 3_000].into_par_iter().for_each(|pause_millis| {
+        check_stopped_gateway(GroupSet::FOUR, pause_millis, async |cluster| {
+            pause_groups_in_turn(cluster, &[C, D], pause_millis).await;
+        });
+    });
+}
+
+/// Each pause of group `c` interrupts the quorum, because group `d` is cut off.
+fn check_interrupted_quorum(pause_millis: u64) {
+    check_stopped_gateway(GroupSet::FOUR, 0, async |cluster| {
+        let loss = GroupFault::CutOff.inject_into(cluster, D, Duration::from_secs(54));
+        join(loss, pause_groups_in_turn(cluster, &[C], pause_millis)).await;
+    });
+}
+
+#[test]
+fn stopped_gateway_fails_no_epoch_while_the_quorum_has_short_interruptions() {
+    check_interrupted_quorum(1_000);
+}
+
+#[test]
+#[should_panic(expected = "is Some((Failed")]
+fn stopped_gateway_fails_no_epoch_while_the_quorum_is_mostly_interrupted() {
+    check_interrupted_quorum(3_000);
+}
+
+#[test]
+fn stopped_gateway_fails_no_epoch_while_three_groups_pause_in_turn() {
+    check_stopped_gateway(GroupSet::THREE, 0, async |cluster| {
+        pause_groups_in_turn(cluster, &[B, C], 1_000).await;
+    });
+}
+
+#[test]
+fn stopped_gateway_fails_no_epoch_when_one_of_three_groups_restarts() {
+    check_stopped_gateway(GroupSet::THREE, 0, async |cluster| {
+        sleep(Duration::from_millis(11_500)).await;
+        GroupFault::AllNodes(Fault::Kill).inject_into(cluster, C, Duration::from_secs(1)).await;
+    });
 }
 
 #[test]

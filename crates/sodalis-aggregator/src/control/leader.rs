@@ -118,6 +118,7 @@ async fn propose_records(
             .ok()
             .map(|unix_millis| (unix_millis, context.find_consortium_millis().unwrap_or(0)));
         let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
+        let ended_intervals = context.liveness.list_ended_intervals();
         let planner = Planner {
             group: context.group,
             consortium: &consortium,
@@ -131,6 +132,7 @@ async fn propose_records(
             view_timers: &view_timers,
             silent_groups,
             contact_durations: context.liveness.list_contact_durations(),
+            ended_intervals: &ended_intervals,
             tenure: context.get_tenure(),
             min_outcome_epoch: refill.get_min_outcome_epoch(context),
         };

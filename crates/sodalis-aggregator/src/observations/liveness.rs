@@ -1,18 +1,22 @@
 //! This node's knowledge of the silent groups, the delayed epochs and the spare.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use sodalis_net::timeouts::{CONTACT_TIMEOUT, REPORT_LIFETIME};
-use sodalis_protocol::epoch::{ContactDuration, ContactDurations};
+use sodalis_protocol::epoch::{ContactDuration, ContactDurations, WorkingInterval};
 use sodalis_protocol::liveness::{
     GroupReport, GroupReports, LivenessView, MAX_DELAY_COUNT, find_second_highest,
 };
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use tokio::sync::watch;
 use tokio::time::Instant;
+
+/// The limit is per group, so that one group's interruptions do not evict the intervals of another.
+const MAX_ENDED_INTERVAL_COUNT: usize = 32;
 
 pub struct Liveness {
     /// The leader computes it, and the other nodes follow the leader's.
@@ -33,6 +37,17 @@ struct Contact {
     working_start_time: Option<Instant>,
     /// When the next report is overdue.
     expiry_time: Instant,
+    /// The latest intervals in which the sender worked before `working_start_time`, also before a gap.
+    ended_intervals: VecDeque<Range<Instant>>,
+}
+
+impl Contact {
+    fn end_working_interval(&mut self) {
+        if let Some(start_time) = self.working_start_time.take() {
+            self.ended_intervals.truncate(MAX_ENDED_INTERVAL_COUNT - 1);
+            self.ended_intervals.push_front(start_time..self.expiry_time.min(Instant::now()));
+        }
+    }
 }
 
 impl Liveness {
@@ -57,7 +72,7 @@ impl Liveness {
 
     pub fn set_view(&self, view: Arc<LivenessView>) {
         for group in view.own_report.suspected_groups {
-            self.contacts.lock().entry(group).and_modify(|it| it.working_start_time = None);
+            self.contacts.lock().entry(group).and_modify(Contact::end_working_interval);
         }
         self.view.send_if_modified(|known| std::mem::replace(known, view) != *known);
     }
@@ -92,17 +107,41 @@ impl Liveness {
         })
     }
 
+    pub fn list_ended_intervals(&self) -> Vec<WorkingInterval> {
+        let (mut intervals, now) = (Vec::new(), Instant::now());
+        let get_age_millis = |time| now.duration_since(time).as_millis() as u64;
+        for (&group, contact) in self.contacts.lock().iter_mut() {
+            if now >= contact.expiry_time {
+                contact.end_working_interval();
+            }
+            intervals.extend(contact.ended_intervals.iter().map(|it| WorkingInterval {
+                group,
+                age_millis: get_age_millis(it.end)..get_age_millis(it.start),
+            }));
+        }
+        intervals
+    }
+
     fn extend_contact(&self, group: GroupId, timeout: Duration) {
         let is_suspected = self.get_view().own_report.suspected_groups.contains(&group);
         let (mut contacts, now) = (self.contacts.lock(), Instant::now());
-        let known = contacts.get(&group).filter(|contact| now < contact.expiry_time);
-        let contact = Contact {
-            start_time: known.map_or(now, |contact| contact.start_time),
-            working_start_time: (!is_suspected)
-                .then(|| known.and_then(|contact| contact.working_start_time).unwrap_or(now)),
-            expiry_time: now + timeout,
-        };
-        contacts.insert(group, contact);
+        let contact = contacts.entry(group).or_insert_with(|| Contact {
+            start_time: now,
+            working_start_time: None,
+            expiry_time: now,
+            ended_intervals: VecDeque::new(),
+        });
+        let has_gap = now >= contact.expiry_time;
+        if has_gap {
+            contact.start_time = now;
+        }
+        if has_gap || is_suspected {
+            contact.end_working_interval();
+        }
+        if !is_suspected {
+            contact.working_start_time.get_or_insert(now);
+        }
+        contact.expiry_time = now + timeout;
     }
 
     /// The next report of `group` is overdue after `CONTACT_TIMEOUT` and `load_allowance`.

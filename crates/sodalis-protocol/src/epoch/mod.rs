@@ -40,7 +40,7 @@ mod version_recording;
 pub use crate::statement_error::StatementError;
 pub use admission::EvaluationQueue;
 pub use arrivals::{Arrivals, ArrivalsByEpoch};
-pub use contact::{ContactDuration, ContactDurations};
+pub use contact::{ContactDuration, ContactDurations, WorkingInterval};
 pub use delays::{DelayCause, DelayDetector};
 pub use instance::ViewTimers;
 pub use node_speed::{Measurement, NodeObservation, Round, RoundKind, SpeedHistory};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{
     ArrivalsByEpoch, ContactDurations, EpochState, EvaluationQueue, GroupState, MissingBodies,
-    Record, StatementStore, ViewTimers,
+    Record, StatementStore, ViewTimers, WorkingInterval,
 };
 use crate::config::Tenure;
 use crate::ledger::{Entry, Outcome};
@@ -38,6 +38,8 @@ pub struct Planner<'a> {
     pub silent_groups: GroupSet,
     /// Counts from before this node's leadership.
     pub contact_durations: ContactDurations,
+    /// The recent intervals that precede those of `contact_durations`.
+    pub ended_intervals: &'a [WorkingInterval],
     /// The group signs nothing about the outcome of an earlier epoch, because that epoch may have an
     /// entry that the group has forgotten.
     pub min_outcome_epoch: Epoch,

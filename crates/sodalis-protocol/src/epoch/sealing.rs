@@ -169,12 +169,15 @@ impl Planner<'_> {
         self.is_seal_due(epoch, open, &vouched, arrivals).then_some(Record::Seal(vouched))
     }
 
-    /// Returns whether the members have had a quorum for less than `max_seal_deadline_ms`. After an outage,
-    /// their retries are seconds apart, so a pause in the arrivals does not end the wait.
+    /// Returns whether the members have had a quorum for less than `max_seal_deadline_ms` in total, since
+    /// the close or within the last `max_seal_deadline_ms`, whichever is longer. After an outage, their
+    /// retries are seconds apart, so a pause in the arrivals does not end the wait.
     fn follows_outage(&self, epoch: Epoch) -> bool {
         let timing = self.consortium.get_configuration(epoch).timing;
         let catch_up_age_millis = self.unix_millis.saturating_sub(self.update_catch_up_millis());
-        self.compute_acceptance_millis(epoch).min(catch_up_age_millis) < timing.max_seal_deadline_ms
+        let window_millis = self.get_millis_since_close(epoch).max(timing.max_seal_deadline_ms);
+        self.compute_acceptance_millis(epoch, window_millis).min(catch_up_age_millis)
+            < timing.max_seal_deadline_ms
             && !self.has_all_other_seals(epoch)
     }
 

@@ -38,6 +38,7 @@ pub fn create_default_planner<'a>(
         queue: const { &EvaluationQueue::new() },
         view_timers: const { &ViewTimers::new() },
         silent_groups: GroupSet::default(),
+        ended_intervals: &[],
         contact_durations: PerGroup::from_fn(GroupSet::FOUR, |_| ContactDuration {
             reporting_millis: u64::MAX,
             working_millis: u64::MAX,
