@@ -18,3 +18,5 @@
 - **Rejected:** a sum that only the leader keeps, because a stall often changes the leader. Also rejected: counting a failed epoch as a missed seal, because one of three groups can fail epochs, and could then have members left out.
 - **Cost:** an interruption counts only from its detection, which takes 0.6 to 1.6 s. While a quorum works for less than half of the time, a stopped gateway still fails every epoch.
 - **Tests:** the `stopped_gateway_*` tests in `outages.rs`. Two of them fail without the earlier intervals. The one for the remaining case is an expected failure.
+
+The first version also applied on a logical clock. Every privacy test then waited 100 s of real time for its first seal, so the rule now needs the system clock.

@@ -178,6 +178,8 @@ impl Planner<'_> {
         let window_millis = self.get_millis_since_close(epoch).max(timing.max_seal_deadline_ms);
         self.compute_acceptance_millis(epoch, window_millis).min(catch_up_age_millis)
             < timing.max_seal_deadline_ms
+            // Contacts are measured in real time, which a logical clock does not follow.
+            && timing.clock == ClockKind::System
             && !self.has_all_other_seals(epoch)
     }
 
