@@ -34,3 +34,20 @@ The old set-up of the large ledger also showed a delay beyond P8: after an outag
 One run reported that two submissions of the last epoch went from `acknowledged` to `pending`. The history had, in this order, `acknowledged` at 3,077 ms, `pending` at 2,901 ms and `acknowledged` at 3,077 ms.
 The final read had recorded the first. The poller, which was still in its last step, then recorded its earlier answer, as it does before each change. So the gateways were right, and the recording was out of order.
 The final read now waits for that step, and no poll follows it. No rule, limit or seed changed. The race has no test of its own.
+
+## Changed with the fixes of 0.4.1
+
+Independent models judged the first five rows by reading. Nobody but their authors has checked the others.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `received_bytes_show_only_the_planted_leaks` | Engines wait for their inputs, and no epoch is repeated | As strict |
+| `raft/restarts.rs`, `readiness.rs` | A restarted voter waits for an absent one | Stricter on lost records. The demand for progress is an expected failure. |
+| `clock_steps.rs` | Five gateways instead of one after a joint restart | Weaker, as the product now is |
+| Two traffic bounds in `scenarios.rs` | Their seeds draw other faults. One fault is now scripted, and the other test passes without a fix. | The second defect has no reproduction |
+| `spoofing.rs`, `memory_limit.rs` | A full table of hosts marks the report | Weaker. The mark for ordinary clients was removed after that verdict. |
+| The deployment guide's test | It expects the removal of `d` to be refused while `c` is down, and restarts `c` for that step | |
+| `spoofed_shapes.rs` | A flood that is spoofed within a /27 lists its hosts again, as in 0.4.0; one case is an expected failure | |
+| `policy_model.rs`, `enforcement.rs` | A stricter host stays inside its prefix; the test waits for the rate limit's bucket | |
+| `frr_example…` | FRR gets no FlowSpec, and must install 200 routes | |
+| The holdout's SNMP patterns; the recommendations' test | Narrower patterns; a `min_contributors` above `min_reporters` | |

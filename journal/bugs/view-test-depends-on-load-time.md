@@ -1,6 +1,6 @@
 # A privacy test compared a size that depended on timing
 
-**Fixed** in the test. The product had no leak.
+**Fixed in part,** in the test. The message that failed is no leak.
 
 - **Found by** CI. `received_bytes_show_only_the_planted_leaks` failed once in about 60 runs on busy cores, because group b saw `evaluation.deliver.v2 abc 2 1` vary between epochs.
 - **Cause:** that message is an engine's first announcement. It has the manifest's digest, and the ids of the shards that the engine took before its node had loaded the manifest's inputs.
@@ -10,3 +10,8 @@
 - **Fix:** the proxies hold a session's hellos until both nodes have loaded its inputs, so no engine takes an early step. The loop that repeated epochs is gone. The delayed build passes.
 - **Not covered, as before:** the steps before the manifest. Their number follows the arrival of the uploads, so they cannot be compared by position.
 - **Cost:** `Node::has_inputs`, which only this test calls.
+
+## A second dependence remains
+
+In 300 runs beside other clusters and a build, that announcement never varied, but 4 runs failed with other positions: a member's `shares.upload.v2` to one group differed between epochs. The likely cause is
+that the test goes on once a submission has its certificate, which needs only two groups' acceptances, so the third group's shards are not recorded in that epoch. That is not traced, and not fixed.
