@@ -13,5 +13,5 @@
 
 ## A second dependence remains
 
-In 300 runs beside other clusters and a build, that announcement never varied, but 4 runs failed with other positions: a member's `shares.upload.v2` to one group differed between epochs. The likely cause is
+In 300 runs beside other clusters and a build, that announcement never varied. Two runs hung in a [deadlock](nested-state-borrow-deadlocks.md), and 4 failed with other positions: a member's `shares.upload.v2` to one group differed between epochs. The likely cause is
 that the test goes on once a submission has its certificate, which needs only two groups' acceptances, so the third group's shards are not recorded in that epoch. That is not traced, and not fixed.

@@ -135,17 +135,19 @@ async fn adopt_next_entries(context: &NodeContext, next_epoch: Epoch) -> anyhow:
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.
 pub async fn follow_other_nodes(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
-    let get_versions = |state: &GroupState| {
+    // `list_groups` borrows the state, so an enclosing borrow would deadlock with a waiting writer.
+    let get_versions = || {
+        let state: &GroupState = &context.replica.get_state();
         let generations =
             PerGroup::from_fn(context.list_groups(), |group| state.get_roster(group).generation);
         (generations, context.get_consortium().get_latest().version)
     };
-    let mut versions = get_versions(&states.borrow());
+    let mut versions = get_versions();
     let peers = watch::Sender::new(list_other_nodes(&context));
     register_nodes(&context);
     let update_peers = async {
         while states.changed().await.is_ok() {
-            let current_versions = get_versions(&states.borrow());
+            let current_versions = get_versions();
             if std::mem::replace(&mut versions, current_versions) != current_versions {
                 peers.send_replace(list_other_nodes(&context));
                 register_nodes(&context);
