@@ -1,6 +1,6 @@
 # A privacy test compared a size that depended on timing
 
-**Fixed in part,** in the test. The message that failed is no leak.
+**Fixed,** in the test. Neither message that varied is a leak.
 
 - **Found by** CI. `received_bytes_show_only_the_planted_leaks` failed once in about 60 runs on busy cores, because group b saw `evaluation.deliver.v2 abc 2 1` vary between epochs.
 - **Cause:** that message is an engine's first announcement. It has the manifest's digest, and the ids of the shards that the engine took before its node had loaded the manifest's inputs.
@@ -11,7 +11,10 @@
 - **Not covered, as before:** the steps before the manifest. Their number follows the arrival of the uploads, so they cannot be compared by position.
 - **Cost:** `Node::has_inputs`, which only this test calls.
 
-## A second dependence remains
+## A second dependence
 
-In 300 runs beside other clusters and a build, that announcement never varied. Two runs hung in a [deadlock](nested-state-borrow-deadlocks.md), and 4 failed with other positions: a member's `shares.upload.v2` to one group differed between epochs. The likely cause is
-that the test goes on once a submission has its certificate, which needs only two groups' acceptances, so the third group's shards are not recorded in that epoch. That is not traced, and not fixed.
+In 300 runs beside other clusters and a build, that announcement never varied. Two runs hung in a [deadlock](nested-state-borrow-deadlocks.md), and 4 failed with other positions: a member's `shares.upload.v2` to one group differed between epochs.
+
+- **Cause:** the test went on once every group had a submission's certificate, which among three groups needs only two acceptances, and cancelled the upload. The slowest group's shards were then missing from that epoch's record.
+- **Proof:** a proxy that held one upload call of m03 for 4 s made the test fail with `member m03: shares.upload.v2 0`, whatever the input. With the fix, it passes with that delay.
+- **Fix:** the test uploads until all three primaries have acknowledged every shard. It does not call the spare, to which a late acceptance would send the shares in some epochs only.

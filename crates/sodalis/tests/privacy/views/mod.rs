@@ -59,7 +59,7 @@ fn create_submissions(stepped: &SteppedCluster, is_busy: bool) -> Vec<Submission
 /// request with `PADDING_BYTES_PER_HOST` for each of its hosts.
 fn submit_input(stepped: &SteppedCluster, is_busy: bool) -> Vec<Submission> {
     let submissions = create_submissions(stepped, is_busy);
-    stepped.upload_submissions(&submissions);
+    stepped.upload_all_shards_to_primaries(&submissions);
     let (client, peer) =
         (&stepped.get_extra_member().uploader.client, &stepped.list_peers(GroupId::A)[0]);
     let padding = vec![vec![0; PADDING_BYTES_PER_HOST * list_hosts(is_busy, 5).len()].into()];
