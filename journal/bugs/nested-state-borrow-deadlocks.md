@@ -4,6 +4,7 @@
 
 - **Found by** 300 runs of a privacy test under load, of which two never ended. Both stacks had `follow_other_nodes` waiting in `list_groups`, and `publish_state` waiting for the same lock.
 - **Cause:** the task held a read borrow of the state's watch channel, and `list_groups` took a second one. A writer that arrived between the two blocked the second. That needs a runtime with several threads.
-- **Fix:** the task takes a reference-counted copy of the state, and holds no borrow.
+- **Fix:** `Replica::watch_state` returns a `StateReceiver`, which hands out reference-counted copies and never a borrow, so the mistake no longer compiles. The conditions of `wait_for_state` ran under a borrow too, and no longer do.
+  A reading of the other long borrows of watch channels, in nodes, gateways and the ledger, found no nested one.
 - **Cost:** none.
-- **Not done:** it has no test of its own, the 300 runs were not repeated, and the closures of `wait_for_state`, which also run under a borrow, were not searched for the same mistake.
+- **Test:** `writer_does_not_wait_for_a_running_condition`.

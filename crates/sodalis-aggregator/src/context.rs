@@ -25,7 +25,6 @@ use crate::observations::{
 };
 use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
-use crate::waiting::receive_value;
 
 pub struct NodeContext {
     pub group: GroupId,
@@ -92,7 +91,7 @@ impl NodeContext {
 
     /// Waits until `find_value` returns a value for the committed state.
     pub async fn wait_for_state<V>(&self, find_value: impl Fn(&GroupState) -> Option<V>) -> V {
-        receive_value(self.replica.watch_state(), move |state| find_value(state)).await
+        self.replica.watch_state().wait_for_value(move |state| find_value(state)).await
     }
 
     pub fn get_own_roster(&self) -> Arc<Roster> {

@@ -2,25 +2,17 @@
 
 use tokio::sync::watch;
 
-/// Waits until `find_value` returns a value for the contents of `source`.
+/// Waits until `find_value` returns a value for the contents of `source`. It runs under the read lock
+/// of `source`, so it must not read `source` again.
 pub async fn wait_for_value<T, V>(
     source: &watch::Sender<T>,
     find_value: impl Fn(&T) -> Option<V>,
 ) -> V {
-    receive_value(source.subscribe(), find_value).await
-}
-
-/// Like [`wait_for_value`]. Never returns once the sender is gone, as during a shutdown.
-pub async fn receive_value<T, V>(
-    mut receiver: watch::Receiver<T>,
-    find_value: impl Fn(&T) -> Option<V>,
-) -> V {
+    let mut receiver = source.subscribe();
     loop {
         if let Some(value) = find_value(&receiver.borrow_and_update()) {
             return value;
         }
-        if receiver.changed().await.is_err() {
-            std::future::pending::<()>().await;
-        }
+        receiver.changed().await.expect("`source` keeps the channel open");
     }
 }

@@ -17,6 +17,7 @@ mod recovery;
 mod replica;
 mod runner;
 mod service;
+mod state_receiver;
 mod status;
 mod storage;
 mod succession;
@@ -29,6 +30,7 @@ use sodalis_base::rpc::{DecodeError, decode_value};
 
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
 pub use replica::{ProposeError, Replica};
+pub use state_receiver::StateReceiver;
 pub use status::{GroupNode, ReplicaStatus};
 
 /// The replicated state. It is cloned once for each batch of records, so keep it small.

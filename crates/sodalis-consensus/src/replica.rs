@@ -24,7 +24,7 @@ use crate::runner::run_instances;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
 use crate::types::{EncodedRecords, NodeId};
-use crate::{ConfigError, ReplicaConfig, ReplicaStatus, StateMachine};
+use crate::{ConfigError, ReplicaConfig, ReplicaStatus, StateMachine, StateReceiver};
 
 /// One node's copy of the replicated state. Clones refer to the same replica, which stops
 /// when the last one is dropped.
@@ -100,8 +100,8 @@ impl<S: StateMachine> Replica<S> {
 
     /// Follows the committed state, which goes backwards only if this node has been removed, or its
     /// group has lost committed records.
-    pub fn watch_state(&self) -> watch::Receiver<Arc<S>> {
-        self.node.applied.state.subscribe()
+    pub fn watch_state(&self) -> StateReceiver<S> {
+        StateReceiver(self.node.applied.state.subscribe())
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

@@ -200,7 +200,7 @@ async fn run_replica(
 
     let (mut state, mut status) = (replica.watch_state(), replica.watch_status());
     loop {
-        let history = state.borrow_and_update().clone();
+        let history = state.read_state();
         let is_caught_up = status.borrow_and_update().is_caught_up;
         if is_caught_up && history.0.len() < length_at_start {
             machine.world.report_violation("catch-up", "a caught-up replica lacks earlier records");

@@ -22,9 +22,9 @@ pub async fn record_ledger_progress(context: Arc<NodeContext>) {
 /// Logs each epoch that fails while this node leads.
 pub async fn log_failed_epochs(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
-    let mut next_epoch = states.borrow().get_head().next_epoch;
+    let mut next_epoch = states.read_state().get_head().next_epoch;
     while states.changed().await.is_ok() {
-        let state = states.borrow_and_update().clone();
+        let state = states.read_state();
         for (epoch, final_epoch) in state.get_final_epochs().range(next_epoch..) {
             if let Some(reason) = final_epoch.entry.get_failure_reason()
                 && context.replica.get_status().is_leader

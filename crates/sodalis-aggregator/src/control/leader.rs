@@ -110,7 +110,7 @@ async fn propose_records(
     let mut delay_detectors = Default::default();
     let mut next_renewal_time = Duration::ZERO;
     loop {
-        let state = states.borrow_and_update().clone();
+        let state = states.read_state();
         let consortium = context.get_consortium();
         let keyring = context.get_keyring();
         let times = context

@@ -75,7 +75,7 @@ async fn publish_entries(ledger: Ledger, entries: Vec<Entry>) -> bool {
 pub async fn store_final_entries(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
     loop {
-        let state = states.borrow_and_update().clone();
+        let state = states.read_state();
         let unstored = state.get_final_epochs().range(context.ledger.get_head().next_epoch..);
         let entries: Vec<_> = unstored.map(|(_, state)| state.entry.clone()).collect();
         if entries.is_empty() {
@@ -135,7 +135,6 @@ async fn adopt_next_entries(context: &NodeContext, next_epoch: Epoch) -> anyhow:
 /// Fetches the bodies, and the entries of an absence, from the live nodes of all groups.
 pub async fn follow_other_nodes(context: Arc<NodeContext>) {
     let mut states = context.replica.watch_state();
-    // `list_groups` borrows the state, so an enclosing borrow would deadlock with a waiting writer.
     let get_versions = || {
         let state: &GroupState = &context.replica.get_state();
         let generations =

@@ -123,7 +123,7 @@ impl Evaluation {
             return;
         }
         loop {
-            let state = states.borrow_and_update().clone();
+            let state = states.read_state();
             let consortium = consortiums.borrow_and_update().clone();
             let view = views.borrow_and_update().clone();
             let groups = consortium.list_groups_from(state.get_head().next_epoch);
