@@ -122,8 +122,8 @@ class Upgrade:
         node, gateway = consortium.processes["a"][0], consortium.processes[member][0]
         old_release = get_release(old_binary)
         consortium.wait_for_status(f" {MEMBERS[-2]}), {old_release} ({member})\n")
-        output = self.run_step(node, PROPOSE, LEVEL="2")
-        assert f"could not follow feature_level 2: member {member} ({old_release})\n" in output
+        output = self.run_step(node, PROPOSE, LEVEL="3")
+        assert f"could not follow feature_level 3: member {member} ({old_release})\n" in output
         for party in "abc":
             signer = consortium.processes[party][0]
             self.run_step(signer, SIGN, FINGERPRINT=parse_fingerprint(output))
@@ -143,10 +143,10 @@ class Upgrade:
         assert gateway.child
         exit_code = gateway.child.wait((first_epoch + 1) * EPOCH_SECONDS - time.time())
         assert exit_code == 1 and get_current_epoch() == first_epoch
-        assert "supports at most 1; upgrade Sodalis" in (gateway.directory / "log").read_text()
+        assert "supports at most 2; upgrade Sodalis" in (gateway.directory / "log").read_text()
         self.restarting_members[first_epoch - 1].add(member)
         self.replace_binary(member, gateway, new_binary)
-        consortium.wait_for_status("feature_level 2 is in effect")
+        consortium.wait_for_status("feature_level 3 is in effect")
 
 
 def run_upgrades(consortium: Consortium, new_binary: Path, records_per_second: int) -> None:

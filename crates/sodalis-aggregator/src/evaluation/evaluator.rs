@@ -22,12 +22,18 @@ use super::messages::ShardId;
 use crate::context::NodeContext;
 use crate::store::{CheckedShard, EpochShares};
 
+struct DecidedInputs {
+    manifest_hash: Digest,
+    band_contributor_count: usize,
+    /// Of the manifest's contributors.
+    shares: Vec<GroupShares>,
+}
+
 pub struct ShardEvaluator {
     context: Arc<NodeContext>,
     pub shard_id: ShardId,
     pub shares: Arc<EpochShares>,
-    /// The hash of the decided manifest, and its contributors' shares.
-    inputs: SetOnce<(Digest, Vec<GroupShares>)>,
+    inputs: SetOnce<DecidedInputs>,
     /// Every attempt of every triple has the same inputs, and so the same encoded findings.
     pub findings: SetOnce<Bytes>,
     failed_triples: Mutex<BTreeSet<Triple>>,
@@ -89,7 +95,14 @@ impl ShardEvaluator {
         let mut timer = evaluation.stages.start_timer(epoch, format_args!("shard {shard}"));
         timer.record_stage("manifest", context.compute_time_since_close(epoch).unwrap_or_default());
         match evaluation.store.load_inputs(&self.shares, &manifest, shard).await {
-            Ok(inputs) => _ = self.inputs.set((manifest.compute_hash(), inputs)),
+            Ok(shares) => {
+                _ = self.inputs.set(DecidedInputs {
+                    manifest_hash: manifest.compute_hash(),
+                    band_contributor_count: manifest
+                        .count_band_contributors(&context.get_consortium()),
+                    shares,
+                })
+            }
             Err(error) => {
                 // Nodes and gateways delete their shares after the endorsement deadline.
                 let timing = context.get_consortium().get_configuration(epoch).timing;
@@ -127,9 +140,13 @@ impl ShardEvaluator {
             let (evaluator, mut batch) = position?;
             let arrival = tokio::select! {
                 biased;
-                (hash, inputs) = evaluator.inputs.wait() => {
-                    let (manifest_hash, inputs) = (hash.0, inputs.iter().map(fold_shares).collect());
-                    return Some(((None, InputEvent::Manifest { manifest_hash, inputs }), None));
+                inputs = evaluator.inputs.wait() => {
+                    let manifest = InputEvent::Manifest {
+                        manifest_hash: inputs.manifest_hash.0,
+                        inputs: inputs.shares.iter().map(fold_shares).collect(),
+                        band_contributor_count: inputs.band_contributor_count,
+                    };
+                    return Some(((None, manifest), None));
                 }
                 shard = evaluator.take_arrival(&mut batch) => shard,
             };

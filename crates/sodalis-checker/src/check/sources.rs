@@ -190,8 +190,9 @@ fn check_opened_prefixes(entry: &Entry, votes: &HashMap<IpNet, Votes>, report: &
 }
 
 fn check_attributes(entry: &Entry, votes: &HashMap<IpNet, Votes>, report: &mut Report) {
+    let full_count = entry.contributors.iter().filter(|it| entry.is_full_contributor(it)).count();
     let compute_band = |vote_count: usize| {
-        let limit = vote_count.min(entry.contributors.len() / 2);
+        let limit = vote_count.min(full_count / 2);
         [40, 20, 10, 5].into_iter().find(|&band| band <= limit).unwrap_or(MIN_REPORTERS)
     };
     let wrong_source = entry.sources.iter().find_map(|source| {

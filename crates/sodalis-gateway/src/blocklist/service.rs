@@ -84,6 +84,7 @@ struct State {
     newest_published_epoch: Option<Epoch>,
     /// Of `newest_published_epoch`.
     contributor_count: usize,
+    partial_count: usize,
     /// The newest epoch whose result was no longer available.
     missing_epoch: Option<Epoch>,
     readiness: Readiness,
@@ -285,6 +286,7 @@ impl BlocklistService {
                 let ports = result.activity.reflection_ports.iter();
                 state.reflection_ports.extend(ports.map(|&port| (port, result.epoch)));
                 state.contributor_count = result.contributors.len();
+                state.partial_count = result.partial_contributors.len();
                 state.listings.add_sources(
                     result.epoch,
                     &result.sources,
@@ -534,8 +536,10 @@ impl BlocklistService {
             blocklist.summary.epoch = epoch;
             if let Some(epoch) = epoch {
                 let configuration = consortium.get_configuration(epoch);
+                let contributor_count = configuration
+                    .count_band_contributors(state.contributor_count, state.partial_count);
                 blocklist.summary.unreachable_min_members =
-                    find_unreachable_min_members(configuration, state.contributor_count);
+                    find_unreachable_min_members(configuration, contributor_count);
             }
             blocklist.summary.stale = blocklist.summary.is_stale_for(settings.min_members)
                 || epoch != state.newest_epoch

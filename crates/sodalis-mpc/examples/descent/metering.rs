@@ -144,7 +144,11 @@ pub fn evaluate_epoch(
                 .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                 .collect();
             steps.resize(steps.len() + lead_round_count + MANIFEST_DELAY_ROUND_COUNT, Vec::new());
-            steps.push(vec![InputEvent::Manifest { manifest_hash: [9; 32], inputs }]);
+            steps.push(vec![InputEvent::Manifest {
+                manifest_hash: [9; 32],
+                band_contributor_count: inputs.len(),
+                inputs,
+            }]);
             let events = schedule_events(steps).inspect(|event| {
                 let mut meter = meter.lock().unwrap();
                 meter.has_manifest |= matches!(event, InputEvent::Manifest { .. });

@@ -24,8 +24,9 @@ pub enum InputEvent {
     /// A shard that the manifest may count. The order and the subset may differ between parties.
     Arrival(ShardInput),
     /// The last event. `inputs` has every contributor's shard, in the order of the committed manifest,
-    /// whether or not it has arrived before. `manifest_hash` must depend on all their ids.
-    Manifest { manifest_hash: [u8; 32], inputs: Vec<ShardInput> },
+    /// whether or not it has arrived before. `manifest_hash` must depend on all their ids, and
+    /// determine `band_contributor_count`, up to half of which the bands are opened.
+    Manifest { manifest_hash: [u8; 32], inputs: Vec<ShardInput>, band_contributor_count: usize },
 }
 
 /// Delays arrivals, so that those of `member_count` members form `batch_count` equal batches. The
@@ -49,6 +50,7 @@ pub(super) struct Manifest {
     /// Covers the manifest's hash and the ids of `inputs`.
     pub digest: [u8; 32],
     pub inputs: Vec<ShardInput>,
+    pub band_contributor_count: usize,
 }
 
 /// What one party has announced.
@@ -129,10 +131,10 @@ impl Arrivals {
                 self.unannounced_ids.push(input.id);
                 self.pending.insert(input.id, input);
             }
-            InputEvent::Manifest { manifest_hash, inputs } => {
+            InputEvent::Manifest { manifest_hash, inputs, band_contributor_count } => {
                 let ids: Vec<InputId> = inputs.iter().map(|input| input.id).collect();
                 let digest = blake3::keyed_hash(&manifest_hash, ids.as_flattened()).into();
-                self.manifest = Some(Manifest { digest, inputs });
+                self.manifest = Some(Manifest { digest, inputs, band_contributor_count });
             }
         }
         self.has_news = true;
@@ -197,7 +199,11 @@ mod tests {
     fn count_ready_events(batch_count: usize) -> Vec<usize> {
         let (id, table_seed, sample_seed, shares) = Default::default();
         let arrival = InputEvent::Arrival(ShardInput { id, table_seed, sample_seed, shares });
-        let manifest = InputEvent::Manifest { manifest_hash: [1; 32], inputs: Vec::new() };
+        let manifest = InputEvent::Manifest {
+            manifest_hash: [1; 32],
+            inputs: Vec::new(),
+            band_contributor_count: 0,
+        };
         let (sender, events) = mpsc::unbounded();
         let mut events = batch_arrivals(events, 10, batch_count);
         let send_event = |event| {

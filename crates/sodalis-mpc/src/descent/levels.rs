@@ -91,7 +91,7 @@ impl<B: Backend> Descent<'_, B> {
         sources: &mut [OpenedSource],
     ) -> Result<(Frontier, SourceQuery), MpcError> {
         let (min_reporters, max_node_count) = (self.min_reporters, layout.max_expanded_prefixes);
-        let bands = list_upper_bands(self.contributor_count, min_reporters).collect();
+        let bands = list_upper_bands(self.band_contributor_count, min_reporters).collect();
         let mut bands = Some(BandVotes { frontier: frontier.copy_nodes(), bands });
         if frontier.nodes.len() > layout.row_capacity.min(max_node_count >> layout.child_bits) {
             frontier.apply_presence(self.backend, &std::mem::take(presence)).await?;
@@ -139,7 +139,7 @@ impl<B: Backend> Descent<'_, B> {
         query: SourceQuery,
         sources: &mut [OpenedSource],
     ) -> Result<Vec<OpenedHost>, MpcError> {
-        let Self { shard, min_reporters, manifest_hash, contributor_count, .. } = *self;
+        let Self { shard, min_reporters, manifest_hash, band_contributor_count, .. } = *self;
         let Some(session) = self.backend.as_session() else {
             query.open_remaining(self.backend, presence, min_reporters, sources).await?;
             frontier.apply_presence(self.backend, presence).await?;
@@ -156,7 +156,7 @@ impl<B: Backend> Descent<'_, B> {
                 shard,
                 min_reporters,
                 manifest_hash,
-                contributor_count,
+                band_contributor_count,
                 members,
                 findings,
             };

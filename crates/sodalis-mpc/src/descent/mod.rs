@@ -67,7 +67,7 @@ pub async fn merge_shard<B: Backend>(
     };
     let members = (0..sketches.len()).map(create_member).collect();
     let root = RootCircuit::new(layout, shard, min_reporters);
-    Descent::new(backend, shard, min_reporters, sample_seed, members)
+    Descent::new(backend, shard, min_reporters, sample_seed, sketches.len(), members)
         .merge_shard(layout, root)
         .await
 }
@@ -102,7 +102,7 @@ struct Descent<'a, B> {
     /// Depends on every input, so no member knows it before it has chosen its own.
     manifest_hash: [u8; 32],
     /// Includes the invalid members that were removed from `members`.
-    contributor_count: usize,
+    band_contributor_count: usize,
     members: Vec<Member<'a>>,
     findings: Findings,
 }
@@ -113,10 +113,19 @@ impl<'a, B: Backend> Descent<'a, B> {
         shard: usize,
         min_reporters: usize,
         manifest_hash: [u8; 32],
+        band_contributor_count: usize,
         members: Vec<Member<'a>>,
     ) -> Self {
-        let (contributor_count, findings) = (members.len(), Findings::default());
-        Self { backend, shard, min_reporters, manifest_hash, contributor_count, members, findings }
+        let findings = Findings::default();
+        Self {
+            backend,
+            shard,
+            min_reporters,
+            manifest_hash,
+            band_contributor_count,
+            members,
+            findings,
+        }
     }
 
     /// `root` has some of the members, and no others.

@@ -68,7 +68,7 @@ pub async fn evaluate_shard(
     let arrivals = Arrivals::new(party, member_count);
     let batch_count = if root.has_tally() { member_count } else { DENSITY_BATCH_COUNT };
     let events = batch_arrivals(events, member_count, batch_count);
-    let Manifest { digest, inputs } =
+    let Manifest { digest, inputs, band_contributor_count } =
         run_early_steps(&mut session, &mut root, layout, shard, arrivals, events).await?;
     let members = open_inputs(layout, shard, &inputs)?;
     session.bind_inputs(&[digest]);
@@ -81,7 +81,7 @@ pub async fn evaluate_shard(
         session.send_announcement(&[])?;
     }
     session.release_reports();
-    Descent::new(&mut session, shard, min_reporters, digest, members)
+    Descent::new(&mut session, shard, min_reporters, digest, band_contributor_count, members)
         .merge_shard(layout, root)
         .await
 }

@@ -99,7 +99,11 @@ fn malformed_blob_is_an_error_on_another_thread() {
     let consortium = Consortium::new(&LayoutParameters::new_minimal(), 3, 0);
     let shares = [vec![Bytes::from_static(b"short")], vec![Bytes::new()]];
     let input = ShardInput { id: [0; 32], table_seed: [0; 16], sample_seed: [0; 32], shares };
-    let manifest = InputEvent::Manifest { manifest_hash: [2; 32], inputs: vec![input] };
+    let manifest = InputEvent::Manifest {
+        manifest_hash: [2; 32],
+        inputs: vec![input],
+        band_contributor_count: 1,
+    };
     let parameters = consortium.create_parameters(1);
     let parties = PartyIndex::ALL.into_iter().zip(connect_parties());
     let future = try_join_all(parties.map(|(party, channel)| {

@@ -87,7 +87,11 @@ impl Evaluation {
         let [outcome, ..] = run_parties(async |party, channel| {
             let inputs = list_inputs(&shares, self.shard, party);
             let events = schedule_events(vec![match self.has_manifest {
-                true => vec![InputEvent::Manifest { manifest_hash: [2; 32], inputs }],
+                true => vec![InputEvent::Manifest {
+                    manifest_hash: [2; 32],
+                    band_contributor_count: inputs.len(),
+                    inputs,
+                }],
                 false => inputs.into_iter().map(InputEvent::Arrival).collect(),
             }]);
             let has_idle_time = self.has_idle_time[party.to_usize()];

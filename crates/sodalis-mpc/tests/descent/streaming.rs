@@ -159,7 +159,11 @@ fn list_arrivals(inputs: &[ShardInput]) -> Vec<InputEvent> {
 }
 
 fn create_manifest(hash_byte: u8, inputs: &[ShardInput]) -> Vec<InputEvent> {
-    vec![InputEvent::Manifest { manifest_hash: [hash_byte; 32], inputs: inputs.to_vec() }]
+    vec![InputEvent::Manifest {
+        manifest_hash: [hash_byte; 32],
+        inputs: inputs.to_vec(),
+        band_contributor_count: inputs.len(),
+    }]
 }
 
 /// Returns steps of `batch_size` arrivals, and enough empty ones to finish their gates.

@@ -81,7 +81,11 @@ impl Consortium {
                 let mut steps: Vec<Vec<_>> = batches
                     .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                     .collect();
-                steps.push(vec![InputEvent::Manifest { manifest_hash: [2; 32], inputs }]);
+                steps.push(vec![InputEvent::Manifest {
+                    manifest_hash: [2; 32],
+                    band_contributor_count: inputs.len(),
+                    inputs,
+                }]);
                 let (parameters, events) =
                     (self.create_parameters(shares.len()), schedule_events(steps));
                 evaluate_shard(channel, party, &self.layout, shard, &parameters, events).await

@@ -126,7 +126,11 @@ impl<'a> Scenario<'a> {
                 .map(|batch| batch.iter().cloned().map(InputEvent::Arrival).collect())
                 .collect();
             inputs.truncate(self.contributor_count);
-            steps.push(vec![InputEvent::Manifest { manifest_hash: [2; 32], inputs }]);
+            steps.push(vec![InputEvent::Manifest {
+                manifest_hash: [2; 32],
+                band_contributor_count: inputs.len(),
+                inputs,
+            }]);
             let injection = injection.filter(|it| it.cheater == party);
             let channel = FaultyChannel { channel, sent_messages, injection };
             let (layout, events) = (&self.consortium.layout, schedule_events(steps));

@@ -35,7 +35,7 @@ pub use timing::{ClockKind, Timing};
 use crate::ids::generate_random_bytes;
 use crate::ids::is_network_address;
 use crate::quorum::Quorums;
-use crate::release::MAX_FEATURE_LEVEL;
+use crate::release::{FULL_CONTRIBUTOR_BANDS_LEVEL, MAX_FEATURE_LEVEL};
 use crate::{Digest, Epoch, GroupId, GroupSet, Name, Party, PerGroup, PublicKey};
 pub use layout_key::LayoutKey;
 
@@ -207,6 +207,15 @@ impl Configuration {
 
     pub fn get_quorums(&self) -> Quorums {
         Quorums::new(self.get_groups())
+    }
+
+    /// Returns how many of `contributor_count` contributors count towards the bands of `min_members`.
+    /// The `partial_count` partial ones may have no votes, so that a band would name all the others.
+    pub fn count_band_contributors(&self, contributor_count: usize, partial_count: usize) -> usize {
+        match self.feature_level >= FULL_CONTRIBUTOR_BANDS_LEVEL {
+            true => contributor_count.saturating_sub(partial_count),
+            false => contributor_count,
+        }
     }
 
     pub fn create_layout(&self, epoch: Epoch) -> Layout {

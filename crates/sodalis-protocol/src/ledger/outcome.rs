@@ -53,6 +53,12 @@ impl Manifest {
             >= consortium.get_configuration(self.epoch).min_contributors
     }
 
+    /// Returns how many contributors count towards the bands of `min_members`.
+    pub fn count_band_contributors(&self, consortium: &Consortium) -> usize {
+        (consortium.get_configuration(self.epoch))
+            .count_band_contributors(self.contributors.len(), count_partial_members(&self.gaps))
+    }
+
     /// Returns the contributors whose header has exactly `gap`, in order.
     pub fn list_members_with_gap(&self, gap: Gap) -> Vec<Name> {
         self.gaps.iter().filter(|entry| *entry.1 == gap).map(|entry| entry.0.clone()).collect()

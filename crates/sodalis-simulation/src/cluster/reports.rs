@@ -10,7 +10,7 @@ use sodalis_mpc::merge_plaintext;
 use sodalis_protocol::ledger::Manifest;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, Name};
-use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, build_sketch};
+use sodalis_sketch::{Attributes, Findings, Kind, Measure, Report, build_sketch, get_member_band};
 
 use super::PlantedBug;
 
@@ -90,5 +90,14 @@ pub fn compute_reference_findings(consortium: &Consortium, manifest: &Manifest) 
             build_sketch(&layout, &create_report(list_reported_hosts(member, manifest.epoch))).0
         })
         .collect();
-    merge_plaintext(&layout, &sketches, configuration.min_reporters)
+    let mut findings = merge_plaintext(&layout, &sketches, configuration.min_reporters);
+    let contributor_count = manifest.count_band_contributors(consortium);
+    for source in &mut findings.sources {
+        source.min_members = get_member_band(
+            source.min_members.into(),
+            contributor_count,
+            configuration.min_reporters,
+        );
+    }
+    findings
 }

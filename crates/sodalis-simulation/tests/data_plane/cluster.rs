@@ -96,23 +96,34 @@ fn run_test_with_groups(
     voter_count: usize,
     test: impl AsyncFnOnce(Cluster),
 ) {
+    let consortium = TestConsortium::with_groups(groups, MEMBER_COUNT, |_| {}).consortium;
+    run_test_with_consortium(seed, consortium, node_count, voter_count, test);
+}
+
+pub fn run_test_with_consortium(
+    seed: u64,
+    consortium: Arc<Consortium>,
+    node_count: usize,
+    voter_count: usize,
+    test: impl AsyncFnOnce(Cluster),
+) {
     run_simulation(seed, async |world| {
         let cluster = Cluster {
             world: world.clone(),
-            consortium: TestConsortium::with_groups(groups, MEMBER_COUNT, |_| {}).consortium,
+            consortium: consortium.clone(),
             nodes: Arc::default(),
             registries: Arc::default(),
             response_interceptor: Arc::new(Mutex::new(Box::new(|_, _, _| {}))),
             interceptor: Arc::new(Mutex::new(Box::new(|_, _, _| Ok(())))),
         };
-        for group in groups {
+        for group in consortium.get_groups() {
             for number in 1..=node_count {
                 let (name, cluster) = (get_node_name(group, number), cluster.clone());
                 let program = move |process| cluster.clone().run_node(process, voter_count);
                 world.add_machine(Party::Group(group), name, program).start_process();
             }
         }
-        for name in (0..MEMBER_COUNT).map(TestConsortium::get_member_name) {
+        for name in consortium.get_latest().members.keys().cloned() {
             world.add_machine(Party::Member(name.clone()), name, |_| pending()).start_process();
         }
         sleep(Duration::from_millis(10_500)).await;
@@ -312,15 +323,18 @@ impl Cluster {
         let layout = self.consortium.get_configuration(EPOCH).create_layout(EPOCH);
         let expected = merge_plaintext(&layout, &sketches, 3);
         assert_eq!(expected.sources.len(), 13);
+        assert_eq!(self.fetch_findings(body_id).await, expected);
+        duration
+    }
 
+    pub async fn fetch_findings(&self, body_id: BodyId) -> Findings {
         sleep(Duration::from_secs(1)).await;
         let (server, _) = self.list_running_nodes().remove(0);
         let request = GetBody(body_id);
         let response =
             self.call_machine("m01", server.identity.name.as_str(), &request, Vec::new());
         let content = decompress_body(response.await.unwrap().1.remove(0)).unwrap();
-        assert_eq!(Findings::decode_bytes(&content).unwrap(), expected);
-        duration
+        Findings::decode_bytes(&content).unwrap()
     }
 }
 

@@ -140,6 +140,7 @@ mod tests {
     #[test]
     fn parties_that_are_old_or_unknown_cannot_follow_whatever_one_group_claims() {
         let mut version = TestConsortium::new(5).consortium.get_latest().clone();
+        version.feature_level = 1;
         let (honest, invented) = ([NEW, NEW, NEW, OLD], [OLD, NEW, NEW, NEW, NEW]);
         let answers = [
             (GroupId::A, vec![create_answer("a1", NEW, &honest), create_answer("a2", OLD, &[])]),

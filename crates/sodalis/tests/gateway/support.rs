@@ -224,7 +224,7 @@ impl TestGateway {
         std::fs::set_permissions(&token_path, PermissionsExt::from_mode(0o600)).unwrap();
         let (config, mut keys) = (
             GatewayConfig::read_file(&config_path).unwrap(),
-            TestConsortium::with_changes(5, |it| it.hash_version = 2),
+            TestConsortium::with_changes(5, |it| (it.hash_version, it.feature_level) = (2, 1)),
         );
         keys.consortium = history.unwrap_or(keys.consortium);
         let consortium = watch::Sender::new(keys.consortium.clone());
