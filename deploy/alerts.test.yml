@@ -27,6 +27,7 @@ tests:
       - { series: sodalis_intake_collector_up, values: 1x10 }
       - { series: 'sodalis_gateway_problem{kind="no_flows"}', values: 0x10 }
       - { series: sodalis_collector_datagrams_total, values: 0+1000x10 }
+      - { series: sodalis_collector_records_total, values: 0+1000x10 }
       - { series: sodalis_collector_kernel_drops_total, values: 0x10 }
       - { series: sodalis_collector_records_without_interval_total, values: 0x10 }
       - { series: sodalis_gateway_clock_skew_seconds, values: 0.1x10 }
@@ -76,6 +77,17 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{ value: 26 }]
+  - name: an exporter that sends only templates is silent
+    interval: 1m
+    input_series:
+      - { series: 'sodalis_collector_datagrams_total{exporter="192.0.2.1"}', values: 1000+2x10 }
+      - { series: 'sodalis_collector_records_total{exporter="192.0.2.1"}', values: 1000x10 }
+    alert_rule_test:
+      - alertname: SodalisExporterSilent
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, exporter: 192.0.2.1 }
+            exp_annotations: { summary: Exporter 192.0.2.1 has sent no flow record for 5 minutes }
   - name: many own hosts raise one alert
     interval: 1m
     input_series:

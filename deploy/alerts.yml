@@ -126,9 +126,9 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No flow record has arrived since the gateway started" }
       - alert: SodalisExporterSilent
-        expr: increase(sodalis_collector_datagrams_total[5m]) == 0
+        expr: increase(sodalis_collector_records_total[5m]) == 0
         labels: { severity: warning }
-        annotations: { summary: "Exporter {{ $labels.exporter }} has sent nothing for 5 minutes" }
+        annotations: { summary: "Exporter {{ $labels.exporter }} has sent no flow record for 5 minutes" }
       - alert: SodalisDatagramsDropped
         expr: increase(sodalis_collector_kernel_drops_total[5m]) > 0
         labels: { severity: warning }

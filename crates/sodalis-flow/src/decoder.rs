@@ -248,7 +248,7 @@ impl Decoder {
             Selection { selector, omitted, settings, state }
         });
         let counters = &mut exporter.health.counters;
-        let skipped_set_count = counters.sets_without_template;
+        let (skipped_set_count, record_count) = (counters.sets_without_template, counters.records);
         let output = &mut Output {
             records,
             counters,
@@ -308,7 +308,13 @@ impl Decoder {
         health.counters.records_without_interval +=
             omitted.totals.unknown_interval_count - first_totals.unknown_interval_count;
         self.has_skipped_data |= health.counters.sets_without_template > skipped_set_count;
-        health.last_arrival_unix_millis = arrival_unix_millis;
+        let previous_millis =
+            std::mem::replace(&mut health.last_arrival_unix_millis, arrival_unix_millis);
+        if health.counters.records > record_count {
+            health.millis_without_records = 0;
+        } else if record_count > 0 {
+            health.millis_without_records += arrival_unix_millis.saturating_sub(previous_millis);
+        }
         let (protocol, summary) = result.inspect_err(|error| {
             health.counters.malformed_datagrams += 1;
             health.last_error = Some(error.to_string());

@@ -158,6 +158,9 @@ pub struct ExporterHealth {
     pub overlapping_exporter: Option<IpAddr>,
     pub coverage: Coverage,
     pub last_error: Option<String>,
+    /// The time from its last record to its last datagram, which may have only templates or counters.
+    #[serde(default)]
+    pub millis_without_records: u64,
 }
 
 impl ExporterHealth {
@@ -172,7 +175,14 @@ impl ExporterHealth {
             overlapping_exporter: None,
             coverage: Coverage::Unknown,
             last_error: None,
+            millis_without_records: 0,
         }
+    }
+
+    /// Returns when its last flow record arrived, in Unix milliseconds.
+    pub fn find_last_record_millis(&self) -> Option<u64> {
+        (self.counters.records > 0)
+            .then(|| self.last_arrival_unix_millis.saturating_sub(self.millis_without_records))
     }
 
     /// Describes each observed fault and its remedy.

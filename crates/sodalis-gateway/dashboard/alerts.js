@@ -4,36 +4,18 @@ import { Resource } from "./api.js";
 import { createElement, createExpandableList, setContent } from "./dom.js";
 import { formatSentence, formatTime } from "./format.js";
 import { listGroupAlerts } from "./groups.js";
-import { listExporters } from "./private-view.js";
+import { hasFlows, listExporters } from "./private-view.js";
+import { isNextResultOverdue } from "./results.js";
 
 /** @import { Content } from "./dom.js" */
-/** @import { Epoch, Status, Submission } from "./types.js" */
+/** @import { Status, Submission } from "./types.js" */
 
-/** A result is promised within this time of its epoch's close. */
-const MAX_RESULT_DELAY_SECONDS = 30;
 const MAX_NAME_COUNT = 5;
 
 /** @param {Content[]} children */
 const createError = (...children) => createElement("div", "bad", ...children);
 /** @param {Content[]} children */
 const createWarning = (...children) => createElement("div", "warning", ...children);
-
-/**
- * Returns the seconds since the close of `epoch`.
- * @param {Status} status
- * @param {Epoch} epoch
- */
-export function computeAgeSeconds({ time, epoch_seconds }, epoch) {
-  return Math.max(0, Math.round((Date.parse(time) - Date.parse(epoch.start)) / 1000 - epoch_seconds));
-}
-
-/**
- * @param {Status} status
- * @param {Epoch} newest
- */
-export function isNextResultOverdue(status, newest) {
-  return computeAgeSeconds(status, newest) > status.epoch_seconds + MAX_RESULT_DELAY_SECONDS;
-}
 
 export class AlertPanel {
   /** @type {Resource<Submission>} */
@@ -72,6 +54,12 @@ function listAlerts(status, submission) {
   if (silentExporters.length > 0) {
     const names = createExpandableList(silentExporters, MAX_NAME_COUNT);
     alerts.push(createError("These exporters have been silent for over a minute: ", names));
+  }
+  const idleExporters = listExporters(status).filter(({ isIdle }) => isIdle).map(({ address }) => address);
+  if (idleExporters.length > 0) {
+    const names = createExpandableList(idleExporters, MAX_NAME_COUNT);
+    const createAlert = hasFlows(status) ? createWarning : createError;
+    alerts.push(createAlert("These exporters send datagrams, but no flow record for over a minute: ", names));
   }
   if (status.alarm_epochs.length > 0) {
     const epochs = status.alarm_epochs.join(", ");

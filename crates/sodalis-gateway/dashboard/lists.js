@@ -226,7 +226,7 @@ function describeEntries({ entries, match_count }, status) {
 }
 
 /** @param {OwnSourcePage} page */
-function describeOwnHosts({ sources, match_count, missing }) {
+function describeOwnHosts({ sources, match_count, missing, since, searched }) {
   const table = createTable(sources, [
     ["Host", "", (host) => createAddressLink(host.prefix)],
     ["Activity", "", (host) => formatEvidence(host.evidence)],
@@ -236,7 +236,9 @@ function describeOwnHosts({ sources, match_count, missing }) {
     ["Last seen", "", (host) => formatDateTime(host.last_seen)],
   ], "No host of this member matches in this period.");
   const gap = missing.length > 0 ? "; some results were no longer available" : "";
-  return { table, matchCount: match_count, caption: `this member's addresses that others have reported${gap}` };
+  const isShorter = since && searched && Date.parse(since) < Date.parse(searched.start);
+  const start = isShorter ? `; the history starts at ${formatDateTime(searched.start)}` : "";
+  return { table, matchCount: match_count, caption: `this member's addresses that others have reported${start}${gap}` };
 }
 
 /**

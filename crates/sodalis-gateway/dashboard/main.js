@@ -38,19 +38,23 @@ let pollTimer = 0;
 
 function renderPage() {
   const needsToken = statusError instanceof UnauthorizedError;
+  if (needsToken) {
+    status = undefined;
+    ["member", "groups", "time"].forEach((id) => setContent(id));
+  }
   loginForm.hidden = !needsToken;
   signOutButton.hidden = needsToken || !hasToken();
-  getElement("content", HTMLElement).hidden = getElement("situation", HTMLElement).hidden = needsToken || !status;
+  getElement("content", HTMLElement).hidden = getElement("situation", HTMLElement).hidden = !status;
   renderSituation(statusError ? undefined : status);
   document.body.classList.toggle("outdated", Boolean(statusError));
   if (statusError) {
-    const age = status && !needsToken ? ` This page is out of date: it shows the state at ${formatTime(status.time)}.` : "";
+    const age = status ? ` This page is out of date: it shows the state at ${formatTime(status.time)}.` : "";
     setContent("alerts", createElement("div", needsToken ? "warning" : "bad", statusError.message + age));
   } else if (status) {
     alertPanel.renderStatus(status);
   }
   // The panels follow the view even without a new status, so that none answers an earlier question.
-  if (status && !needsToken) {
+  if (status) {
     renderOverview(status);
     renderPrivateView(status);
     epochPanel.renderStatus(status);
@@ -60,7 +64,7 @@ function renderPage() {
     const historyVersion = version + status.time.slice(0, 18);
     listPanel.renderStatus(status, version, historyVersion);
     verdictPanel.renderStatus(status, historyVersion);
-    timelinePanel.renderStatus(historyVersion + status.last_event_id);
+    timelinePanel.renderStatus(status, historyVersion + status.last_event_id);
     trendPanel.renderStatus(status);
   }
 }
@@ -98,7 +102,7 @@ signOutButton.addEventListener("click", () => changeToken(""));
 window.addEventListener("hashchange", renderAfterUserAction);
 // A link above the lists changes them, but they may be off the screen.
 document.addEventListener("click", ({ target }) => {
-  if (target instanceof Element && target.closest(":is(#situation, #changes) a")) {
+  if (target instanceof Element && target.closest("#situation a, #changes a.address")) {
     getElement("lists", HTMLElement).scrollIntoView();
   }
 });

@@ -1,11 +1,11 @@
 // The state of the consortium: headline figures, latency and trends.
 
-import { computeAgeSeconds, isNextResultOverdue } from "./alerts.js";
 import { createSparkline, createTimeChart } from "./charts.js";
 import { createElement, createNote, createTable, setContent } from "./dom.js";
 import { formatCount, formatPercentage, formatSeconds, formatTime } from "./format.js";
 import { createGroupTags } from "./groups.js";
 import { describeEnforcement, isUnknown } from "./private-view.js";
+import { computeAgeSeconds, isNextResultOverdue } from "./results.js";
 import { createViewUrl, readViewNumber } from "./view.js";
 
 /** @import { Epoch, Status } from "./types.js" */

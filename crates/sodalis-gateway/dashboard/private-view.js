@@ -2,6 +2,7 @@
 
 import { createElement, createNote, createTable, createTag, setContent } from "./dom.js";
 import { formatBytes, formatCount, formatPercentage, formatQuantity, formatTime } from "./format.js";
+import { hasCurrentFindings } from "./results.js";
 
 /** @import { BlocklistSummary, Status } from "./types.js" */
 
@@ -23,7 +24,19 @@ export function renderPrivateView(status) {
 export function hasFlows(status) {
   const { intake: { epoch }, epoch_seconds, time } = status;
   const isRecent = epoch !== null && Date.parse(time) - 1000 * epoch_seconds * (epoch + 2) < SILENCE_MS;
-  return isRecent && listExporters(status).some(({ isSilent }) => !isSilent);
+  return isRecent &&
+    listExporters(status).some(({ isSilent, isIdle, counters }) => !isSilent && !isIdle && counters.records > 0);
+}
+
+/**
+ * Returns why the gateway cannot tell whether the member is flooded, or `undefined` if it can.
+ * @param {Status} status
+ */
+export function findDetectionGap(status) {
+  if (!hasFlows(status)) {
+    return "the gateway has no recent flow records";
+  }
+  return status.own_floods.is_known ? undefined : "the gateway has not yet seen enough flow records since its start";
 }
 
 /**
@@ -31,13 +44,16 @@ export function hasFlows(status) {
  * @param {Status} status
  * @param {string} vector
  */
-export function isSharedNow({ activity: { floods, spoofed_floods } }, vector) {
-  return spoofed_floods.includes(vector) || floods.some((flood) => flood.vector === vector);
+export function isSharedNow(status, vector) {
+  const { floods, spoofed_floods } = status.activity;
+  return hasCurrentFindings(status) &&
+    (spoofed_floods.includes(vector) || floods.some((flood) => flood.vector === vector));
 }
 
 /** @param {Status} status */
 function renderFloods(status) {
   const { count, heaviest } = status.own_floods;
+  const [gap, isCurrent] = [findDetectionGap(status), hasCurrentFindings(status)];
   const table = createTable(heaviest.slice(0, MAX_ROW_COUNT), [
     ["Destination", "address", (flood) => flood.destination],
     ["Vector", "", ({ vector, spoofed }) => spoofed ? `${vector}, spoofed` : vector],
@@ -45,8 +61,8 @@ function renderFloods(status) {
     ["Bits", "number", (flood) => formatQuantity(flood.bits_per_second, "bit/s")],
     ["Since", "", (flood) => formatTime(flood.first_seen)],
     ["Also at others", "", ({ shared, vector }) =>
-      isSharedNow(status, vector) ? "yes" : shared === null ? "unknown" : shared ? "earlier" : "no"],
-  ], hasFlows(status) ? "None now." : "Unknown: the gateway has no recent flow records.");
+      isSharedNow(status, vector) ? "yes" : shared === null || !isCurrent ? "unknown" : shared ? "earlier" : "no"],
+  ], gap ? `Unknown: ${gap}.` : "None now.");
   setContent("floods", table, createNote(count > MAX_ROW_COUNT ? `These are the heaviest of ${formatCount(count)}.` : ""));
 }
 
@@ -69,16 +85,19 @@ function renderSensitivity({ intake }) {
 }
 
 /**
- * Returns the exporters of all collectors, the silent ones first.
+ * Returns the exporters of all collectors, the silent ones first. An idle one sends only templates or counters.
  * @param {Status} status
  */
 export function listExporters({ intake, time }) {
   const exporters = intake.collectors.flatMap((collector) =>
     collector.health.listeners.flatMap((listener) => listener.exporters).map((exporter) => {
       const silentMs = Math.max(collector.silent_millis, Date.parse(time) - exporter.last_arrival_unix_millis);
-      return { ...exporter, collector: collector.name, silentMs, isSilent: silentMs > SILENCE_MS };
+      const [idleMs, isSilent] = [silentMs + exporter.millis_without_records, silentMs > SILENCE_MS];
+      const isIdle = !isSilent && exporter.millis_without_records > 0 && idleMs > SILENCE_MS;
+      return { ...exporter, collector: collector.name, silentMs, idleMs, isSilent, isIdle };
     }));
-  return exporters.sort((first, second) => Number(second.isSilent) - Number(first.isSilent));
+  return exporters.sort((first, second) => Number(second.isSilent) - Number(first.isSilent) ||
+    Number(second.isIdle) - Number(first.isIdle));
 }
 
 /**
@@ -103,9 +122,11 @@ function renderExporters(status) {
   const table = createTable(listExporters(status).slice(0, MAX_ROW_COUNT), [
     ["Exporter", "address", (exporter) => exporter.address],
     ["Collector", "", (exporter) => exporter.collector],
-    ["State", "", ({ silentMs, isSilent }) => isSilent
+    ["State", "", ({ silentMs, idleMs, isSilent, isIdle }) => isSilent
       ? createTag(`silent for ${formatCount(Math.round(silentMs / 1000))} s`, "bad")
-      : createTag("sending", "good")],
+      : isIdle
+        ? createTag(`no record for ${formatCount(Math.round(idleMs / 1000))} s`, "warning")
+        : createTag("sending", "good")],
     ["Sampling", "number", ({ sampling_interval }) => sampling_interval ? `1:${sampling_interval}` : "unknown"],
     ["Records", "number", (exporter) => formatCount(exporter.counters.records)],
     ["Gaps", "number", (exporter) => formatCount(exporter.counters.sequence_gaps)],

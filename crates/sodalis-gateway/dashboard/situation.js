@@ -1,9 +1,9 @@
 // The first screen: whether this member is flooded, whether several are, and whether its own hosts attack others.
 
-import { isNextResultOverdue } from "./alerts.js";
 import { createElement, createExpandableList, createNote, setContent } from "./dom.js";
-import { formatCount, formatEvidence, formatQuantity, formatRates, formatTime } from "./format.js";
-import { hasFlows, isSharedNow } from "./private-view.js";
+import { formatCount, formatEvidence, formatQuantity, formatRates, formatSentence, formatTime } from "./format.js";
+import { findDetectionGap, hasFlows, isSharedNow } from "./private-view.js";
+import { isNextResultOverdue } from "./results.js";
 import { createAddressLink, createSearchUrl } from "./view.js";
 
 /** @import { Content } from "./dom.js" */
@@ -37,9 +37,10 @@ export function renderSituation(status) {
 function describeOwnFloods(status) {
   const { count, heaviest } = status.own_floods;
   if (count === 0) {
-    return hasFlows(status)
-      ? ["good", "Not flooded", createNote("No destination is above its flood threshold.")]
-      : describeUnknown("The gateway has no recent flow records.");
+    const gap = findDetectionGap(status);
+    return gap
+      ? describeUnknown(formatSentence(gap))
+      : ["good", "Not flooded", createNote("No destination is above its flood threshold.")];
   }
   const lines = heaviest.slice(0, MAX_DETAIL_COUNT).map((flood) => createElement("p", "",
     createElement("span", "address", flood.destination), ` ${flood.spoofed ? "spoofed " : ""}${flood.vector}, `,
@@ -50,7 +51,8 @@ function describeOwnFloods(status) {
   const omitted = count > lines.length ? `And ${formatCount(count - lines.length)} more. ` : "";
   return ["bad", "Flooded now", ...lines,
     createNote(`${omitted}${formatRates(status.own_floods)} in all. `,
-      `First seen ${formatTime(start)}, last seen ${formatTime(end)}.`)];
+      `First seen ${formatTime(start)}, last seen ${formatTime(end)}.`,
+      hasFlows(status) ? "" : " The flow records have stopped.")];
 }
 
 /**
@@ -69,11 +71,12 @@ function describeSharedFloods(status) {
   const rates = new Map(floods.map((flood) => [flood.vector, flood.min_packets_per_second]));
   const vectors = [...new Set([...rates.keys(), ...spoofed_floods])];
   if (vectors.length === 0) {
-    return ["good", "No shared flood", createNote("A flood of only one or two members stays private to them.")];
+    const note = `A flood of fewer than ${status.member_bands[0]} members stays private to them.`;
+    return ["good", "No shared flood", createNote(note)];
   }
   const lines = vectors.sort((first, second) => (rates.get(second) ?? 0) - (rates.get(first) ?? 0)).map((vector) => {
     const rate = rates.get(vector);
-    const link = createElement("a", { href: createSearchUrl({ list: "sources", vector }) }, vector);
+    const link = createElement("a", { href: createSearchUrl({ list: "sources", vector, epoch: "" }) }, vector);
     return createElement("p", "", spoofed_floods.includes(vector) ? "spoofed " : "", link,
       rate ? `, at least ${formatQuantity(rate, "pps")} each` : "");
   });

@@ -89,6 +89,8 @@ export interface Releases {
 }
 
 export interface OwnSourcePage {
+  since: string | null;
+  searched: { start: string; end: string } | null;
   missing: { start: string; end: string }[];
   match_count: number;
   sources: (Releases & { prefix: string })[];
@@ -108,6 +110,7 @@ export interface OwnFlood {
 export interface ChangeGroup {
   time: string;
   type: string;
+  flows_stopped: boolean;
   count: number;
   examples: { prefix: string | null; vector: string | null }[];
 }
@@ -115,8 +118,9 @@ export interface ChangeGroup {
 export interface Timeline {
   step_seconds: number;
   intervals: { start: string; listed_count: number; removed_count: number }[];
-  floods: { is_own: boolean; vector: string; start: string; end: string | null }[];
+  floods: { is_own: boolean; vector: string; start: string; end: string | null; flows_stopped?: boolean }[];
   changes: ChangeGroup[];
+  omitted_change_count: number;
 }
 
 export interface TrendTotals {
@@ -166,6 +170,7 @@ export interface Exporter {
   address: string;
   counters: { records: number; sequence_gaps: number };
   last_arrival_unix_millis: number;
+  millis_without_records: number;
   sampling_interval: number | null;
 }
 
@@ -205,7 +210,7 @@ export interface Status {
   epochs: Epoch[];
   alarm_epochs: number[];
   activity: Activity;
-  own_floods: { count: number; packets_per_second: number; bits_per_second: number; heaviest: OwnFlood[] };
+  own_floods: { is_known: boolean; count: number; packets_per_second: number; bits_per_second: number; heaviest: OwnFlood[] };
   own_source_count: number;
   own_sources: Source[];
   last_event_id: number;

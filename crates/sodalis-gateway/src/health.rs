@@ -39,7 +39,7 @@ pub struct Problem {
 /// The `message` and `is_critical` of a [`Problem`], if there is one.
 type Finding = Option<(String, bool)>;
 
-/// What the newest results of epochs that this process has wholly seen say about the member.
+/// What the newest results say about the member, once one is of an epoch that this process has wholly seen.
 #[derive(Default)]
 pub(super) struct ResultHealth {
     /// The first and the last epoch that were withheld since the last published one.
@@ -47,6 +47,8 @@ pub(super) struct ResultHealth {
     /// The first and the last epoch of the failures at the ledger's end, and the reason of the last.
     failed_epochs: Option<(Epoch, Epoch, Option<AbortReason>)>,
     is_absent: bool,
+    /// The newest epoch that these fields reflect.
+    checked_epoch: Option<Epoch>,
     /// The first epoch without an entry, and since when it has been that one.
     head: Option<(Epoch, Instant)>,
     /// By consumer, the epoch whose findings it has awaited for longer than one download may take.
@@ -82,7 +84,7 @@ impl Gateway {
                 && epoch > self.get_start_epoch()
                 && let Ok(Some(entry)) = self.ledger.read_entry(epoch).await
             {
-                self.update_result_health(&entry);
+                self.update_result_health(&entry).await;
             }
             self.observe_head();
             let current = self.run_checks(intake);
@@ -102,20 +104,38 @@ impl Gateway {
         }
     }
 
-    fn update_result_health(&self, entry: &Entry) {
-        let Some(manifest) = entry.outcome.get_manifest() else {
-            let reason = self.summarize_entry(entry).reason;
-            let failed_epochs = &mut self.result_health.lock().failed_epochs;
-            let first_epoch = failed_epochs.map_or(entry.epoch, |(first, ..)| first);
-            *failed_epochs = Some((first_epoch, entry.epoch, reason));
-            return;
-        };
-        let mut health = self.result_health.lock();
-        health.failed_epochs = None;
-        health.is_absent = !manifest.contributors.contains_key(&self.member);
-        let first_epoch = health.withheld_epochs.map_or(entry.epoch, |(first, _)| first);
-        let is_withheld = entry.outcome.get_status() == Status::Withheld;
-        health.withheld_epochs = is_withheld.then_some((first_epoch, entry.epoch));
+    /// Applies the entries up to `newest`. Several can arrive at once, or precede the start.
+    async fn update_result_health(&self, newest: &Entry) {
+        let checked_epoch = self.result_health.lock().checked_epoch;
+        let mut statuses = vec![(newest.epoch, newest.outcome.get_status())];
+        while let Some(&(epoch, Status::Failed | Status::Withheld)) = statuses.last()
+            && let Some(previous) = epoch.get_previous().filter(|&it| Some(it) > checked_epoch)
+            && let Ok(Some(entry)) = self.ledger.read_entry(previous).await
+        {
+            statuses.push((previous, entry.outcome.get_status()));
+        }
+        let reason = self.summarize_entry(newest).reason;
+        let health = &mut *self.result_health.lock();
+        for (epoch, status) in statuses.into_iter().rev() {
+            let first_failed = health.failed_epochs.map_or(epoch, |(first, ..)| first);
+            health.failed_epochs =
+                (status == Status::Failed).then_some((first_failed, epoch, reason));
+            if status != Status::Failed {
+                let first_withheld = health.withheld_epochs.map_or(epoch, |(first, _)| first);
+                health.withheld_epochs =
+                    (status == Status::Withheld).then_some((first_withheld, epoch));
+            }
+        }
+        if let Some(manifest) = newest.outcome.get_manifest() {
+            health.is_absent = !manifest.contributors.contains_key(&self.member);
+        }
+        health.checked_epoch = Some(newest.epoch);
+    }
+
+    /// Returns how many epochs from `first_epoch` to `last_epoch` this process has wholly seen. Its
+    /// own start may have caused the outcome of earlier ones.
+    fn count_observed_epochs(&self, first_epoch: Epoch, last_epoch: Epoch) -> u64 {
+        (last_epoch + 1).0.saturating_sub(first_epoch.max(self.get_start_epoch() + 1).0)
     }
 
     fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 16] {
@@ -227,7 +247,8 @@ impl Gateway {
         let (first_epoch, last_epoch, reason) = self.result_health.lock().failed_epochs?;
         let reason = reason.map_or(String::new(), |reason| format!(" ({reason})"));
         let message = format!("every epoch has failed since epoch {first_epoch}{reason}");
-        let is_critical = first_epoch + MIN_CRITICAL_FAILED_COUNT <= last_epoch + 1;
+        let is_critical =
+            self.count_observed_epochs(first_epoch, last_epoch) >= MIN_CRITICAL_FAILED_COUNT;
         Some((self.append_missing_groups(message), is_critical))
     }
 
@@ -242,10 +263,11 @@ impl Gateway {
     }
 
     fn check_withheld_epochs(&self) -> Finding {
-        let (first_epoch, last_epoch) = self.result_health.lock().withheld_epochs?;
+        let (first_epoch, last_epoch) = (self.result_health.lock().withheld_epochs)
+            .filter(|&(_, last_epoch)| last_epoch > self.get_start_epoch())?;
         let consortium = self.get_consortium();
         let configuration = consortium.get_configuration(last_epoch);
-        let epoch_count = last_epoch.0.saturating_sub(first_epoch.0) + 1;
+        let epoch_count = self.count_observed_epochs(first_epoch, last_epoch);
         let is_critical = epoch_count >= MIN_CRITICAL_WITHHELD_COUNT
             && epoch_count * configuration.timing.epoch_seconds >= MIN_CRITICAL_WITHHELD_SECONDS;
         let message = format!(

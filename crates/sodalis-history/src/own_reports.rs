@@ -27,6 +27,7 @@ pub struct OwnReports {
     database: Arc<Database>,
     rows: Vec<Row>,
     next_save_epoch: Epoch,
+    has_unsaved_votes: bool,
 }
 
 /// How the blocklist's entries relate to the member's own reports of their /24 or /48.
@@ -48,7 +49,7 @@ fn get_key(Prefix { level, index }: Prefix) -> u64 {
 impl OwnReports {
     pub(crate) fn read_from_database(database: Arc<Database>) -> Result<Self> {
         let rows = database.read_snapshot(|snapshot| read_sequence(snapshot, SEQUENCE_NAME))?;
-        Ok(Self { database, rows, next_save_epoch: Epoch(0) })
+        Ok(Self { database, rows, next_save_epoch: Epoch(0), has_unsaved_votes: false })
     }
 
     /// Adds the votes of `epoch`, and forgets the sources last reported before
@@ -75,13 +76,23 @@ impl OwnReports {
             let cutoff = *epochs.select_nth_unstable(index).1;
             self.rows.retain(|(_, [_, last])| *last > cutoff || *last == epoch);
         }
-        if keys.is_empty() || epoch < self.next_save_epoch {
+        self.has_unsaved_votes |= !keys.is_empty();
+        if !self.has_unsaved_votes || epoch < self.next_save_epoch {
             return Ok(());
         }
         self.next_save_epoch = epoch + self.rows.len().div_ceil(SAVED_ROWS_PER_EPOCH) as u64;
-        let write_rows =
-            |transaction: &_| write_sequence(transaction, SEQUENCE_NAME, self.rows.iter());
-        self.database.commit_change(write_rows).context("cannot save the member's reports")
+        self.save_rows()
+    }
+
+    /// Stores the votes that are in memory only.
+    pub fn save_rows(&mut self) -> Result<()> {
+        if self.has_unsaved_votes {
+            let write_rows =
+                |transaction: &_| write_sequence(transaction, SEQUENCE_NAME, self.rows.iter());
+            self.database.commit_change(write_rows).context("cannot save the member's reports")?;
+            self.has_unsaved_votes = false;
+        }
+        Ok(())
     }
 
     pub fn compute_value(&self, blocklist: &Blocklist, epoch_seconds: u64) -> ListValue {

@@ -1,5 +1,6 @@
 //! Assigns batches to the detector's open epoch.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
@@ -21,6 +22,8 @@ pub(super) struct Merger {
     /// Until it is set, `open_epoch` may be that of a wrong wall clock.
     is_started: bool,
     late_batches: Counter,
+    /// Those with records since the last report.
+    feeds: BTreeMap<u64, bool>,
 }
 
 impl Merger {
@@ -49,6 +52,7 @@ impl Merger {
             open_epoch,
             is_started: false,
             late_batches: late_batches.clone(),
+            feeds: BTreeMap::new(),
         })
     }
 
@@ -104,6 +108,9 @@ impl Merger {
                 self.detector.add_late_counts(epoch, &counts);
             } else {
                 self.detector.add_counts(&counts);
+                for (feed, has_observations) in counts.list_feeds() {
+                    *self.feeds.entry(feed).or_default() |= has_observations;
+                }
             }
         }
     }
@@ -141,7 +148,9 @@ impl Merger {
             self.detector.exclude_from_baselines();
         }
         self.open_epoch = epoch + 1;
-        Some(self.detector.close_epoch(epoch))
+        let mut output = self.detector.close_epoch(epoch);
+        output.evidence.feeds = std::mem::take(&mut self.feeds);
+        Some(output)
     }
 
     fn skip_to_epoch(&mut self, epoch: Epoch) {

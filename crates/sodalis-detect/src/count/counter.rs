@@ -282,6 +282,14 @@ impl Counts {
         self.feed_runs.iter_mut().for_each(|run| run.split_feed(&get_variant));
     }
 
+    /// Returns an ID for each exporter with records, and whether any of those counts towards a flood.
+    /// An ID may repeat.
+    pub fn list_feeds(&self) -> impl Iterator<Item = (u64, bool)> {
+        let runs = self.feed_runs.iter().filter(|_| self.has_records);
+        // The lowest bit is not part of the ID.
+        runs.map(|&FeedRun { feed, observation_counts }| (feed >> 1, observation_counts != [0, 0]))
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.has_records
     }

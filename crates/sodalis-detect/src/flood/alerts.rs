@@ -147,6 +147,8 @@ pub struct Alert {
     rate: Volume,
     /// The part of `rate` that flowed in `epoch` and in each one before it.
     history: Vec<Volume>,
+    /// The first and the last epoch in which the flood's newly exported packets flowed.
+    flow_epochs: [Epoch; 2],
     is_spoofed: bool,
 }
 
@@ -176,8 +178,15 @@ impl Alert {
             };
             shortfall.combine_with(excess, get_fraction).combine_with(rate, |a, b| a * b)
         };
-        let history = (0..buckets.count_epochs()).map(compute_volume).collect();
-        Self { epoch, vector, rate, history, is_spoofed }
+        let history = Vec::from_iter((0..buckets.count_epochs()).map(compute_volume));
+        // A flood near the threshold is below it in some of its epochs.
+        let min_fraction = f32::min(rate.get_fraction_of(surge.threshold) / 2.0, 1.0);
+        let is_flooded =
+            |&index: &usize| history[index].get_fraction_of(surge.threshold) >= min_fraction;
+        let indices = Vec::from_iter(buckets.list_arrival_indices().filter(is_flooded));
+        let flow_epochs = [indices.last(), indices.first()]
+            .map(|index| Epoch(epoch.0.saturating_sub(index.map_or(0, |&it| it as u64))));
+        Self { epoch, vector, rate, history, flow_epochs, is_spoofed }
     }
 }
 
@@ -201,11 +210,12 @@ impl Alerts {
         let mut totals = HashMap::default();
         for (key, alert) in alerts {
             let prefix = key.get_destination().to_network::<F>();
-            let empty = (Volume::ZERO, alert.epoch, false);
-            let (rate, last_epoch, is_spoofed) =
+            let empty = (Volume::ZERO, alert.epoch, alert.flow_epochs, false);
+            let (rate, last_epoch, [first, last], is_spoofed) =
                 totals.entry((prefix, alert.vector)).or_insert(empty);
             *rate += alert.rate;
             *last_epoch = alert.epoch.max(*last_epoch);
+            (*first, *last) = (alert.flow_epochs[0].min(*first), alert.flow_epochs[1].max(*last));
             *is_spoofed |= alert.is_spoofed;
             if alert.is_spoofed {
                 output.report.activity.spoofed_floods.insert_flag(alert.vector);
@@ -214,7 +224,7 @@ impl Alerts {
             history.extend(&alert.history);
             add_elements(output.flood_histories.entry(alert.vector).or_default(), &history);
         }
-        for ((prefix, vector), (rate, last_epoch, spoofed)) in totals {
+        for ((prefix, vector), (rate, last_epoch, flow_epochs, spoofed)) in totals {
             let FloodTotals { packets_per_second, bits_per_second } =
                 find_peak_rates(&[rate], rules);
             output.evidence.flooded_destinations.push(FloodedDestination {
@@ -224,6 +234,7 @@ impl Alerts {
                 bits_per_second,
                 spoofed,
                 last_epoch,
+                flow_epochs,
             });
         }
     }

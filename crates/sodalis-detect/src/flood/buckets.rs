@@ -134,9 +134,14 @@ impl Buckets {
 
     /// Returns the same after subtracting `part` from each epoch.
     pub fn find_peak_without(&self, part: &Self) -> Volume {
-        let indices = (0..self.arrived.len()).filter(|&index| self.arrived[index].packets > 0.0);
+        let indices = self.list_arrival_indices();
         let totals = indices.map(|index| self.get_total(index) - part.get_total(index));
         totals.fold(Volume::ZERO, |peak, total| peak.combine_with(total, f32::max))
+    }
+
+    /// Returns the index of each epoch to which the open epoch's records have added, newest first.
+    pub fn list_arrival_indices(&self) -> impl Iterator<Item = usize> {
+        (0..self.arrived.len()).filter(|&index| self.arrived[index].packets > 0.0)
     }
 
     /// Returns whether a record has added to the open epoch's own bucket.

@@ -1,6 +1,7 @@
 //! What a member learns about its own traffic in one epoch. It never leaves the member.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::mem::discriminant;
 use std::net::IpAddr;
@@ -29,6 +30,9 @@ pub struct Evidence {
     pub flooded_destinations: Vec<FloodedDestination>,
     #[serde(skip)]
     pub flood_totals: FloodTotals,
+    /// The epoch's [`crate::Counts::list_feeds`]. The caller of the detector adds them.
+    #[serde(skip)]
+    pub feeds: BTreeMap<u64, bool>,
     /// The thresholds that spoofed traffic raised.
     pub noise_floors: Vec<NoiseFloor>,
     pub warnings: Vec<Warning>,
@@ -91,8 +95,11 @@ pub struct FloodedDestination {
     pub bits_per_second: u64,
     /// Whether the sources look random.
     pub spoofed: bool,
-    /// The newest epoch that had the flood. It stays in the list for the flood window.
+    /// The newest epoch in which records of the flood arrived. It stays in the list for the flood window.
     pub last_epoch: Epoch,
+    /// The first and the last epoch in which the packets of those records flowed.
+    #[serde(skip)]
+    pub flow_epochs: [Epoch; 2],
 }
 
 /// The highest rates that all of a member's floods reached at the same time, in the flood window.

@@ -232,3 +232,20 @@ fn implausible_interval_counts_only_if_it_is_configured() {
     let record = TestDecoder::create_for_member().decode_flow(&[(34, 4, 100_000)])[0];
     assert_eq!(record.sampling_interval.map(u32::from), Some(100_000));
 }
+
+#[test]
+fn templates_do_not_move_the_time_of_the_last_record() {
+    let (mut decoder, template) = (TestDecoder::new(), encode_template(2, 256, &ADDRESSES));
+    let record = encode_flow(&[]);
+    for (seconds, sets, expected) in [
+        (0, &template, None),
+        (10, &record, Some(10)),
+        (40, &template, Some(10)),
+        (70, &template, Some(10)),
+        (80, &record, Some(80)),
+    ] {
+        decoder.decode_at(seconds, sets);
+        let millis = decoder.0.get_exporter_health()[0].find_last_record_millis();
+        assert_eq!(millis, expected.map(|it| EXPORT_MILLIS + 1000 * it), "seconds={seconds}");
+    }
+}

@@ -402,3 +402,100 @@ export async function showSlowScans({ page, waitForText, signIn }) {
   await page.fill("#search", "11.0.0.2");
   await waitForText("#verdict", /reported telnet slow scan.*stays listed until its next turn/);
 }
+
+/** @param {Context} context */
+export async function requireFlowRecords({ page, waitForText, signIn, runStep }) {
+  await signIn();
+  await runStep("count records");
+  await runStep("send record");
+  await waitForText("#exporters", "sending");
+  assert.match(await page.innerText("#situation"), /This member\s*Unknown\s*The gateway has not yet seen enough/i);
+  await runStep("count records");
+  await runStep("send record");
+  await waitForText("#situation", /This member\s*Not flooded/);
+
+  await page.route("**/v1/status", async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace(/"millis_without_records":\d+/, "\"millis_without_records\":140000");
+    await route.fulfill({ response, body });
+  });
+  await waitForText("#situation", /This member\s*Unknown\s*The gateway has no recent flow records/);
+  await waitForText("#alerts .bad", /no flow record for over a minute: 127\.0\.0\.1/);
+  await waitForText("#exporters", /no record for \d+ s/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+/** @param {Context} context */
+export async function showMoreChanges({ page, waitForText, signIn }) {
+  await signIn();
+  await page.getByRole("link", { name: "1 hour" }).click();
+  await waitForText("#changes", /11\.0\.54\.1.*This member flooded 198\.18\.0\.0\/24 ntp.*5 earlier rows of this period/);
+  assert.doesNotMatch(await page.innerText("#changes"), /11\.0\.4\.1/);
+  await page.getByRole("link", { name: "Show more" }).click();
+  await waitForText("#changes", /Listed 11\.0\.4\.1.*Listed 11\.0\.0\.1/);
+  assert.doesNotMatch(await page.innerText("#changes"), /not shown/);
+}
+
+/** @param {Context} context */
+export async function countOwnReports({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#figures", /Reported only by others.*of the blocklist/);
+  assert.match(await page.innerText("#figures"), /Reported only by others\s*100\s/);
+}
+
+/** @param {Context} context */
+export async function loseResultsInFlood({ page, waitForText, signIn, runStep }) {
+  await signIn();
+  await runStep("flood");
+  await runStep("share flood");
+  await waitForText("#situation .bad", "also at others");
+  await waitForText("#timeline", /Several members: ntp, from [\d:]+ UTC until now/);
+  for (const [step, cause] of Object.entries({ stall: "There is no recent result", fail: "The newest epoch is failed" })) {
+    await runStep(step);
+    await waitForText("#situation", cause);
+    assert.doesNotMatch(await page.innerText("#situation"), /also at others/);
+    await waitForText("#floods", /198\.18\.0\.0\/24\s*ntp.*?UTC\s*unknown/);
+    await waitForText("#timeline", /Several members: ntp, from [\d:]+ UTC to at least [\d:]+ UTC, and unknown since then/);
+  }
+}
+
+/** @param {Context} context */
+export async function followVectorLink({ page, waitForText, signIn, runStep }) {
+  await signIn();
+  await page.evaluate(() => location.assign("#epoch=180000002"));
+  await waitForText("#source-epoch", "180000002");
+  await runStep("share flooder");
+  await page.locator("#situation").getByRole("link", { name: "ntp" }).click();
+  await waitForText("#sources", /13\.0\.0\.0\/24.*ntp flood/);
+}
+
+/** @param {Context} context */
+export async function nameFirstFailedEpoch({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#alerts", "Every epoch has failed since");
+  assert.match(await page.innerText("#alerts"), /Every epoch has failed since epoch 180000001 /);
+}
+
+/** @param {Context} context */
+export async function stateMinReporters({ waitForText, signIn, runStep }) {
+  await signIn();
+  await runStep("publish");
+  await waitForText("#situation", "A flood of fewer than 4 members stays private");
+}
+
+/** @param {Context} context */
+export async function openInvalidTrendKey({ page, signIn }) {
+  await signIn();
+  await page.evaluate(() => location.assign("#trend_key=zzz"));
+  await page.locator("#trend-series .bad").waitFor();
+  assert.match(await page.innerText("#trend-series"), /service.*zzz/);
+}
+
+/** @param {Context} context */
+export async function signOut({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("header", /m01.*group a/s);
+  await page.click("#sign-out");
+  await waitForText("#alerts", "needs its API token");
+  assert.deepEqual([(await page.innerText("header")).trim(), await page.title()], ["Sodalis", "Sodalis"]);
+}

@@ -37,6 +37,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     include_script!("overview.js"),
     include_script!("prefixes.js"),
     include_script!("private-view.js"),
+    include_script!("results.js"),
     include_script!("situation.js"),
     include_script!("timeline.js"),
     include_script!("trends.js"),

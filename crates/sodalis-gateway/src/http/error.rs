@@ -44,6 +44,18 @@ impl From<LedgerError> for ApiError {
     }
 }
 
+/// Gives axum's refusals of a query, a path or a body the format of all other errors.
+pub async fn convert_rejection(response: Response) -> Response {
+    let content_type = response.headers().get(header::CONTENT_TYPE);
+    let is_text = content_type.is_some_and(|it| it.as_bytes().starts_with(b"text/plain"));
+    let status = response.status();
+    if !status.is_client_error() || !is_text {
+        return response;
+    }
+    let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+    ApiError(status, String::from_utf8_lossy(&body).into_owned()).into_response()
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let is_temporary = self.0 == StatusCode::SERVICE_UNAVAILABLE;

@@ -134,6 +134,7 @@ pub async fn serve_api(
         .route("/v1/decisions", get(bouncers::list_decisions))
         .route("/v1/decisions/stream", get(bouncers::stream_decisions))
         .route_layer(from_fn(preconditions::check_preconditions))
+        .route_layer(map_response(error::convert_rejection))
         .with_state(api.clone())
         .merge(monitoring)
         .route_layer(from_fn_with_state(api, access::check_access))

@@ -89,9 +89,9 @@ pub async fn export_own_sources(
     let hosts = api.budget.charge_value(hosts, byte_count)?;
     let (content_type, head, tail) = match format {
         ExportFormat::Json => {
-            let (searched, missing) = (json!(searched), json!(missing));
+            let (since, searched, missing) = (json!(since), json!(searched), json!(missing));
             let head = format!(
-                r#"{{"searched":{searched},"missing":{missing},"match_count":{match_count},"sources":["#
+                r#"{{"since":{since},"searched":{searched},"missing":{missing},"match_count":{match_count},"sources":["#
             );
             ("application/json", head, "]}\n")
         }

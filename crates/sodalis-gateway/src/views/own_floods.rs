@@ -48,6 +48,8 @@ pub struct OwnFloods {
 /// The ongoing floods.
 #[derive(Clone, Default, Serialize)]
 pub struct OwnFloodSummary {
+    /// Whether this process has seen enough records to tell that the member has no further flood.
+    pub is_known: bool,
     pub count: usize,
     pub packets_per_second: u64,
     pub bits_per_second: u64,
@@ -65,6 +67,8 @@ struct FloodTable {
     closed_epoch: Epoch,
     /// The epoch that this process closed first.
     first_closed_epoch: Option<Epoch>,
+    /// The first closed epoch with records, which may have only a part of them.
+    first_record_epoch: Option<Epoch>,
     /// Whether a flood that `ongoing` lacks has ended. A restart loses the flood window, and an exporter
     /// may report a long flow only once in it.
     is_complete: bool,
@@ -76,6 +80,7 @@ struct FloodTable {
 
 struct OngoingFlood {
     flood: OwnFlood,
+    /// The epoch in which its first records arrived. No earlier result can have them.
     first_epoch: Epoch,
     /// The last epoch whose evidence listed it.
     listed_epoch: Epoch,
@@ -93,6 +98,9 @@ impl FloodTable {
         window_seconds: u32,
     ) {
         self.closed_epoch = epoch;
+        if !evidence.feeds.is_empty() {
+            self.first_record_epoch.get_or_insert(epoch);
+        }
         let elapsed_count = epoch.0.abs_diff(self.first_closed_epoch.get_or_insert(epoch).0);
         self.is_complete =
             elapsed_count >= u64::from(window_seconds) / timing.epoch_seconds + END_EPOCH_COUNT;
@@ -105,11 +113,14 @@ impl FloodTable {
             let previous = self.ongoing.remove(&(prefix, vector));
             let first_epoch = previous.as_ref().map_or(destination.last_epoch, |it| it.first_epoch);
             let previous = previous.map(|it| it.flood);
+            let [first_flow_epoch, last_flow_epoch] = destination.flow_epochs;
+            let start_time = convert_to_timestamp(timing.get_start_millis(first_flow_epoch));
+            let close_time = convert_to_timestamp(timing.get_close_millis(last_flow_epoch));
             let flood = OwnFlood {
                 destination: prefix,
                 vector,
-                first_seen: convert_to_timestamp(timing.get_start_millis(first_epoch)),
-                last_seen: convert_to_timestamp(timing.get_close_millis(destination.last_epoch)),
+                first_seen: previous.map_or(start_time, |it| it.first_seen.min(start_time)),
+                last_seen: previous.map_or(close_time, |it| it.last_seen.max(close_time)),
                 packets_per_second,
                 bits_per_second,
                 peak_packets_per_second: previous
@@ -165,6 +176,7 @@ impl FloodTable {
         floods.sort_by_key(|flood| Reverse(flood.packets_per_second));
         let totals = if floods.is_empty() { FloodTotals::default() } else { self.totals };
         OwnFloodSummary {
+            is_known: self.first_record_epoch.is_some_and(|epoch| epoch != self.closed_epoch),
             count: floods.len(),
             packets_per_second: totals.packets_per_second,
             bits_per_second: totals.bits_per_second,
@@ -267,6 +279,7 @@ mod tests {
             bits_per_second: 1000 * packets_per_second,
             spoofed: false,
             last_epoch: Epoch(epoch),
+            flow_epochs: [Epoch(epoch); 2],
         };
         let evidence = Evidence {
             flooded_destinations: packet_rates.iter().map(create_destination).collect(),

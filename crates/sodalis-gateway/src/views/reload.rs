@@ -104,10 +104,12 @@ impl MaterializedViews {
     /// configuration is invalid, or if one of them may still have entries. [`Self::run_tasks`] must
     /// have ended.
     pub async fn prepare_exit(&self) -> anyhow::Result<()> {
-        match GatewayConfig::read_file(&self.reloader.start_config.path) {
+        let result = match GatewayConfig::read_file(&self.reloader.start_config.path) {
             Ok(config) => self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await,
             Err(error) => self.blocklist.withdraw_unexpiring_outputs().await.and(Err(error)),
-        }
+        };
+        self.save_own_reports().await;
+        result
     }
 
     /// Reads the API's tokens again. Returns their keys if the files do not answer in time.

@@ -46,7 +46,8 @@ impl Tracker {
     fn update_own_flood(&mut self, flood: OwnFlood, epoch: Epoch, now: Timestamp) {
         if let Some((_, stored)) = self.own_floods.get_mut(&flood.get_key()) {
             let merged = OwnFlood {
-                first_seen: stored.first_seen,
+                first_seen: flood.first_seen.min(stored.first_seen),
+                last_seen: flood.last_seen.max(stored.last_seen),
                 peak_packets_per_second: flood
                     .peak_packets_per_second
                     .max(stored.peak_packets_per_second),

@@ -82,6 +82,11 @@ impl Tracker {
                 && old.expiry_second <= list_second
                 && new.first_epoch + 1 == next_epoch
         };
+        // Its listing has been announced before the missed epochs, and its expiry during them.
+        let next_listed_epoch = self.progress.next_listed_epoch;
+        let is_repeated = |new: &BlocklistEntry| {
+            past_time.is_some() && Some(new.last_epoch) < next_listed_epoch && new.expires <= now
+        };
         let get_epoch = |first_epoch| blocklist.summary.epoch.unwrap_or(first_epoch);
         let enforce = blocklist.summary.enforce;
         let (mut entries, mut additions) = (std::mem::take(&mut self.entries), Vec::new());
@@ -90,7 +95,7 @@ impl Tracker {
         {
             let continued =
                 new.filter(|new| old.as_ref().is_some_and(|old| !is_interrupted(old, new)));
-            additions.extend(new.filter(|_| continued.is_none()));
+            additions.extend(new.filter(|new| continued.is_none() && !is_repeated(new)));
             match (old, continued) {
                 (Some(old), Some(new)) => {
                     self.update_entry(old, new, enforce, get_epoch(new.last_epoch), now)

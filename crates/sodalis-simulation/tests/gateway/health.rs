@@ -142,10 +142,34 @@ fn failing_epochs_and_a_stall_are_critical_and_name_the_missing_group() {
             "the result of epoch {} is overdue; group c is unreachable\n\
              every epoch has failed since epoch {} (timeout); group c is unreachable",
             FIRST_EPOCH + 3,
-            FIRST_EPOCH + 1
+            FIRST_EPOCH
         );
         assert_eq!(gateway.check_health(&intake), Err(expected));
         assert!(list_problems(&fixture, &intake).contains(&("group_missing", false)));
+    });
+}
+
+#[test]
+fn first_failed_epoch_is_named_if_several_entries_arrive_at_once() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        let (gateway, ledgers) = (fixture.get_gateway(), fixture.state.lock().ledgers.clone());
+        fixture.sleep_until(FIRST_EPOCH, 2000).await;
+        fixture.finalize_epoch(Some(fixture.get_record(FIRST_EPOCH).await.submission_id)).await;
+        fixture.sleep_until(FIRST_EPOCH + 20, 2000).await;
+        let mut entries = Vec::new();
+        for _ in 0..20 {
+            let entry = fixture.keys.create_entry(ledgers[0].get_head(), Outcome::Failed);
+            ledgers[0].append_entries(vec![entry.clone()]).await.unwrap();
+            entries.push(entry);
+        }
+        gateway.get_ledger().append_entries(entries).await.unwrap();
+        fixture.sleep_until(FIRST_EPOCH + 20, 4000).await;
+        let problems = gateway.list_problems(&intake);
+        let problem = problems.iter().find(|it| it.kind == "epochs_failing").unwrap();
+        let expected = format!("every epoch has failed since epoch {} ", FIRST_EPOCH + 1);
+        assert!(problem.message.starts_with(&expected) && problem.is_critical, "{problem:?}");
     });
 }
 

@@ -177,7 +177,8 @@ fn print_own_evidence(Explanation { host, own_evidence, .. }: &Explanation) {
     println!("\nThis member's own evidence");
     let probe_count = own_evidence.window_probe_count;
     let bound = if probe_count > 0 { "at least " } else { "" };
-    println!("  {host} sent {bound}{probe_count} probes in the scan window");
+    println!("  {host} sent {bound}{probe_count} probes to unused space in the scan window");
+    println!("  probes of used space and flood packets are not part of that count");
     for OwnVote { kind, vector, estimated_packets } in &own_evidence.votes {
         let vector = vector.map(|vector| format!("{vector} ")).unwrap_or_default();
         println!(

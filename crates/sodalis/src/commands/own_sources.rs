@@ -1,9 +1,12 @@
 //! `sodalis own-sources`.
 
 use std::io;
+use std::ops::Range;
 
 use anyhow::Context;
-use serde::Serialize;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use ureq::http::Method;
 
 use crate::gateway_client::GatewayArguments;
 
@@ -23,7 +26,34 @@ pub struct Arguments {
     contact: Option<String>,
 }
 
+/// The periods in an export in JSON.
+#[derive(Deserialize)]
+struct ExportPeriods {
+    since: Option<Timestamp>,
+    searched: Option<Range<Timestamp>>,
+    missing: Vec<Range<Timestamp>>,
+}
+
+/// Warns of each period that the export should cover and does not.
+fn print_gaps(Arguments { gateway, since, .. }: &Arguments) -> anyhow::Result<()> {
+    let query = serde_urlencoded::to_string([("since", since.as_deref()), ("limit", Some("0"))])?;
+    let ExportPeriods { since, searched, missing } =
+        gateway.call_api(Method::GET, &format!("/v1/own-sources?{query}"), None::<&()>)?;
+    match (since, searched) {
+        (_, None) => eprintln!("warning: the gateway has no result of this period"),
+        (Some(since), Some(Range { start, .. })) if since < start => {
+            eprintln!("warning: the history starts at {start}, but --since is {since:.0}")
+        }
+        _ => {}
+    }
+    for Range { start, end } in missing {
+        eprintln!("warning: the results from {start} to {end} are missing");
+    }
+    Ok(())
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    print_gaps(&arguments)?;
     let path = format!("/v1/own-sources?{}", serde_urlencoded::to_string(&arguments)?);
     let mut body = arguments.gateway.open_response(&path)?.into_reader();
     match io::copy(&mut body, &mut io::stdout().lock()) {

@@ -493,3 +493,15 @@ fn status_shows_only_the_kinds_of_each_own_host() {
         [json!([["scan"], [], ["telnet"]]), json!([["flood"], ["ntp"], []])]
     );
 }
+
+#[test]
+fn explanation_limits_its_probe_count_to_unused_space() {
+    let gateway = TestGateway::start_gateway("");
+    report_probes(&gateway, &["11.0.0.1"]);
+    for (host, expected) in [
+        ("11.0.0.1", " probes to unused space in the scan window\n"),
+        ("11.0.1.1", "sent 0 probes to unused space in the scan window\n  probes of used space"),
+    ] {
+        assert_contains(&gateway.run_command(&format!("explain {host}")).unwrap(), expected);
+    }
+}

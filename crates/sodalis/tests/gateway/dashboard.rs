@@ -7,7 +7,9 @@ use std::process::{Command, Stdio};
 use sodalis_generator::FlowRecord;
 use sodalis_sketch::{Activity, Findings, Flood, Role, Vector};
 
-use crate::own_floods::{create_shared_flood, run_until_flooded};
+use crate::blocklist::wait_for_value;
+use crate::flood_accuracy::create_ordinary_record;
+use crate::own_floods::{create_shared_flood, run_until_flooded, wait_for_flood_events};
 use crate::own_sources::create_own_scanners;
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
@@ -15,14 +17,25 @@ use crate::{enrichment, trends};
 
 /// Starts a gateway with `settings`, lets `prepare` fill it, and runs the browser's `scenario`.
 fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&mut TestGateway)) {
+    run_with_restart(scenario, settings, |mut gateway| {
+        prepare(&mut gateway);
+        gateway
+    });
+}
+
+/// Like [`run_scenario`], but `prepare` may replace the gateway.
+fn run_with_restart(
+    scenario: &str,
+    settings: &str,
+    prepare: impl FnOnce(TestGateway) -> TestGateway,
+) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sodalis-gateway/dashboard");
     let has_packages = directory.join("node_modules").is_dir().then_some(());
     let browser = require_or_skip(has_packages, "`npm ci` in crates/sodalis-gateway/dashboard")
         .and_then(|()| find_program("node"))
         .and_then(|_| find_program("chromium"));
     let Some(browser) = browser else { return };
-    let mut gateway = TestGateway::start_in(enrichment::create_directory(), settings);
-    prepare(&mut gateway);
+    let gateway = prepare(TestGateway::start_in(enrichment::create_directory(), settings));
 
     let mut command = Command::new("node");
     command.arg(directory.join("test/browse.js")).arg(browser).args([
@@ -38,7 +51,19 @@ fn run_scenario(scenario: &str, settings: &str, prepare: impl FnOnce(&mut TestGa
             "fail" => drop(gateway.fail_epoch()),
             "flood" => run_until_flooded(&gateway, 5, Some(&create_shared_flood(Vector::Syn))),
             "share flood" => drop(gateway.publish_findings(&create_shared_flood(Vector::Ntp))),
+            "share flooder" => drop(gateway.publish_findings(&Findings {
+                sources: vec![create_flooder("13.0.0.1", &[Vector::Ntp])],
+                ..create_shared_flood(Vector::Ntp)
+            })),
+            "stall" => gateway.set_time(gateway.intake.get_status().epoch.unwrap() + 1, 45),
             "end flood" => run_until_flooded(&gateway, 0, None),
+            "count records" => {
+                gateway.detect_in_records(&[&[create_ordinary_record()]]);
+                gateway.publish_sources(Vec::new());
+            }
+            "send record" => {
+                gateway.send_records(&[FlowRecord { packets: 1, ..create_flood_record() }])
+            }
             "wait" => gateway.set_time(FIRST_EPOCH, 3600),
             step => panic!("unknown step {step:?}"),
         }
@@ -191,4 +216,87 @@ fn slow_scanners_are_marked_and_the_detectable_rate_is_stated() {
             gateway.intake.get_status().evidence.scan_sensitivity.as_ref()?.slow_packets_per_second
         });
     });
+}
+
+#[test]
+fn not_flooded_needs_a_whole_epoch_and_recent_records() {
+    run_scenario("requireFlowRecords", "", |_| {});
+}
+
+#[test]
+fn routine_changes_displace_no_flood_and_further_ones_can_be_shown() {
+    run_scenario("showMoreChanges", "", |gateway| {
+        run_until_flooded(gateway, 1, None);
+        wait_for_flood_events(gateway, 1);
+        for count in 1..=55 {
+            gateway.publish_sources(create_scanners(count));
+            gateway.wait_for_store();
+        }
+    });
+}
+
+#[test]
+fn stop_keeps_the_own_reports_of_its_last_epochs() {
+    run_with_restart("countOwnReports", "", |gateway| {
+        // With over 10,000 rows, the next epoch's are not stored at once.
+        for sources in [0..21_000, 21_000..21_500] {
+            let records = Vec::from_iter(sources.flat_map(create_probes));
+            gateway.detect_in_records(&[&records]);
+            gateway.publish_sources(create_scanners(21_600));
+        }
+        wait_for_value(&gateway, serde_json::json!([21_600, 100, 500]));
+        gateway.prepare_exit().unwrap();
+        gateway.restart_gateway("")
+    });
+}
+
+/// Returns enough probes of unused space for a report of the scanner at `index` of `create_scanners`.
+fn create_probes(index: u32) -> impl Iterator<Item = sodalis_flow::FlowRecord> {
+    (1..=8).map(move |octet| sodalis_flow::FlowRecord {
+        src_addr: std::net::Ipv4Addr::from_bits((11 << 24) + (index << 8) + 1).into(),
+        dst_addr: [198, 18, 128 + octet, octet].into(),
+        protocol: Some(6),
+        src_port: Some(40_000),
+        dst_port: Some(23),
+        tcp_flags: Some(2),
+        bytes: Some(44),
+        ..create_ordinary_record()
+    })
+}
+
+#[test]
+fn shared_flood_is_unknown_without_current_results() {
+    run_scenario("loseResultsInFlood", "", |_| {});
+}
+
+#[test]
+fn link_of_a_current_vector_leaves_an_old_epoch() {
+    run_scenario("followVectorLink", "", publish_three_epochs);
+}
+
+#[test]
+fn first_of_many_failed_epochs_is_named() {
+    run_scenario("nameFirstFailedEpoch", "", |gateway| {
+        gateway.publish_sources(Vec::new());
+        gateway.append_failed_epochs(30);
+        gateway.start_health_monitor();
+    });
+}
+
+#[test]
+fn text_has_the_configured_min_reporters() {
+    run_scenario("stateMinReporters", "", |gateway| {
+        gateway.add_version(FIRST_EPOCH + 1, |it| it.min_reporters = 4);
+        gateway.publish_sources(Vec::new());
+    });
+}
+
+#[test]
+fn invalid_trend_key_shows_the_error_of_the_api() {
+    run_scenario("openInvalidTrendKey", "", publish_three_epochs);
+}
+
+#[test]
+fn signing_out_empties_the_header() {
+    run_scenario("signOut", "", publish_three_epochs);
 }

@@ -17,6 +17,7 @@ mod dashboard;
 mod enforcement;
 mod enrichment;
 mod events;
+mod flood_accuracy;
 mod full_disk;
 mod full_list;
 mod hanging_store;

@@ -107,3 +107,21 @@ fn nftables_is_loaded_again_once_the_clock_is_synchronized() {
     gateway.synchronize_clock(-40_000);
     wait_for_file(&gateway, loads.to_str().unwrap(), |text| text.len() == 2);
 }
+
+#[test]
+fn source_that_expires_during_a_partition_is_not_listed_again() {
+    let gateway = TestGateway::start_gateway("blocklist.expiry_seconds = 30");
+    let epoch = gateway.publish_sources(create_scanners(1));
+    wait_for_events(&gateway, &[LISTING]);
+    gateway.set_time(epoch + 8, 1);
+    wait_for_events(&gateway, &[LISTING, EXPIRY]);
+    let mut results = vec![Findings::default(); 8];
+    results[1].sources.push(create_scanner("11.0.1.1"));
+    results[7].sources.push(create_scanner("11.0.2.1"));
+    gateway.append_at_once(&results);
+    let missed = ["source_listed 11.0.1.1/32", "source_expired 11.0.1.1/32"];
+    wait_for_events(
+        &gateway,
+        &[LISTING, EXPIRY, missed[0], missed[1], "source_listed 11.0.2.1/32"],
+    );
+}

@@ -132,3 +132,23 @@ fn report_attributes_the_services_and_levels_to_the_prefix_and_not_to_the_host()
     assert!(host_text.starts_with("At least 3 ") && !host_text.contains("telnet"), "{description}");
     assert_contains(prefix_text, "at least 5 networks for: telnet scan");
 }
+
+#[test]
+fn command_warns_if_the_history_is_shorter_than_since() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_own_scanners(1));
+    wait_for_history(&gateway, gateway.publish_sources(Vec::new()));
+    for (since, expected) in [
+        (
+            "2027-01-14",
+            "warning: the history starts at 2027-01-15T08:00:00Z, but --since is 2027-01-14T00:00:00Z\n",
+        ),
+        ("2027-01-15T08:00:05Z", ""),
+    ] {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_sodalis"));
+        command.args(["own-sources", "--since", since, "--config"]);
+        let output = command.arg(gateway.get_path("gateway.toml")).output().unwrap();
+        assert_eq!(String::from_utf8(output.stderr).unwrap(), expected);
+        assert_eq!(String::from_utf8(output.stdout).unwrap().lines().count(), 51);
+    }
+}

@@ -15,24 +15,24 @@ use crate::requirements::find_program;
 use crate::support::*;
 
 /// Records the JSON bodies that it is sent.
-struct RecordingServer {
-    server: HttpServer,
+pub struct RecordingServer {
+    pub server: HttpServer,
     bodies: Arc<Mutex<Vec<Value>>>,
 }
 
 impl RecordingServer {
-    fn start_server() -> Self {
+    pub fn start_server() -> Self {
         let bodies = Arc::new(Mutex::new(Vec::new()));
         let shared_bodies = bodies.clone();
         let receive = async move |axum::Json(body): axum::Json<Value>| {
             shared_bodies.lock().unwrap().push(body);
         };
-        let router = axum::Router::new().route("/", axum::routing::post(receive));
+        let router = axum::Router::new().fallback(axum::routing::post(receive));
         Self { server: HttpServer::start_router(router), bodies }
     }
 
     #[track_caller]
-    fn wait_for_bodies(&self, count: usize) -> Vec<Value> {
+    pub fn wait_for_bodies(&self, count: usize) -> Vec<Value> {
         wait_until(&format!("the server has {count} requests"), || {
             Some(self.bodies.lock().unwrap().clone()).filter(|bodies| bodies.len() >= count)
         })
@@ -234,4 +234,39 @@ fn added_receiver_starts_from_now_and_misses_nothing_afterwards() {
     let gateway = gateway.restart_gateway(&settings);
     let bodies = server.wait_for_bodies(1);
     assert_eq!(bodies[0]["events"], json!(fetch_events(&gateway, "")[1..]));
+}
+
+#[test]
+fn event_on_which_the_template_fails_is_reported_and_holds_up_no_other() {
+    let chat = RecordingServer::start_server();
+    // For one prefix, it renders text without quotes.
+    let template = r#"[{% for it in events %}{{ "x" if it.prefix == "11.0.1.1/32" }}"{{ it.prefix }}",{% endfor %}0]"#;
+    let gateway = TestGateway::start_gateway(&format!(
+        "[[webhooks]]\nurl = '{}/'\ntypes = ['source_listed']\ntemplate = '{template}'",
+        chat.server.url
+    ));
+    gateway.wait_for_receivers();
+    gateway.publish_sources(create_scanners(3));
+    chat.wait_for_bodies(1);
+    gateway.publish_sources(create_scanners(4));
+    let expected = [json!(["11.0.0.1/32", "11.0.2.1/32", 0]), json!(["11.0.3.1/32", 0])];
+    assert_eq!(chat.wait_for_bodies(2), expected);
+    let (status, events) = (gateway.fetch_json("/v1/status"), fetch_events(&gateway, ""));
+    let error = status["webhooks"][0]["error"].as_str().unwrap();
+    assert_contains(error, &format!("event {} was skipped", events[1]["id"]));
+}
+
+/// Otherwise a `resolve_timeout` below the length of an epoch would resolve it, and page again.
+#[test]
+fn firing_alert_is_repeated_between_epochs() {
+    let receiver = RecordingServer::start_server();
+    let settings =
+        format!("[[webhooks]]\nformat = 'alertmanager'\nurl = '{}'", receiver.server.url);
+    let gateway = TestGateway::start_gateway(&settings);
+    run_until_flooded(&gateway, 1, None);
+    // Without an epoch, the state is read only every 30 s, and 8 reads would exceed `TIMEOUT`.
+    let count = receiver.wait_for_bodies(0).len() + 8;
+    let alert = &receiver.wait_for_bodies(count)[count - 1][0];
+    assert_eq!(alert["labels"]["alertname"], "SodalisMemberFlooded");
+    assert_eq!(alert.get("endsAt"), None);
 }

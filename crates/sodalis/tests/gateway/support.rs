@@ -11,7 +11,8 @@ use std::sync::{Arc, Mutex};
 use ipnet::IpNet;
 use prometheus_client::registry::Registry;
 use serde_json::Value;
-use sodalis_collector::Collector;
+use sodalis_collector::{Collector, CountSink};
+use sodalis_detect::Counter;
 use sodalis_gateway::http::{ApiTokens, serve_api};
 use sodalis_gateway::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
@@ -300,6 +301,21 @@ impl TestGateway {
         self.append_published(self.store_findings(epoch, findings))
     }
 
+    /// Appends a published epoch for each of `results` in one step, as after a partition.
+    pub fn append_at_once(&self, results: &[Findings]) {
+        let (ledger, mut entries) = (self.gateway.get_ledger(), Vec::new());
+        let mut head = ledger.get_head();
+        for findings in results {
+            let epoch = head.next_epoch;
+            let (manifest, body_hash) =
+                (self.keys.create_manifest(epoch), self.store_findings(epoch, findings));
+            let entry = self.keys.create_entry(head, Outcome::Published { manifest, body_hash });
+            head = entry.get_head();
+            entries.push(entry);
+        }
+        self.runtime.block_on(ledger.append_entries(entries)).unwrap();
+    }
+
     pub fn store_findings(&self, epoch: Epoch, findings: &Findings) -> Digest {
         let store = self.gateway.get_ledger().store_body(epoch, findings.encode_bytes().into());
         self.runtime.block_on(store).unwrap().hash
@@ -382,6 +398,29 @@ impl TestGateway {
         let epoch = self.keys.consortium.get_epoch_at(self.gateway.get_clock().get_unix_millis());
         self.set_time(epoch, 0);
         Arc::unwrap_or_clone(self.runtime.block_on(self.intake.close_epoch(epoch)).report)
+    }
+
+    /// Gives the detector `records` at the end of the first epoch without an entry, and closes that. Each
+    /// slice is that of one exporter. Unlike datagrams, they cannot arrive in a later epoch.
+    pub fn detect_in_records(&self, records: &[&[sodalis_flow::FlowRecord]]) -> Arc<Report> {
+        let (epoch, (assignment, _)) = (
+            self.gateway.get_ledger().get_head().next_epoch,
+            self.intake.get_assignment().unwrap(),
+        );
+        let mut counter = Counter::new(&assignment.address_space, &assignment.unused_space);
+        counter.set_arrival(assignment.timing.get_epoch_millis() - 1);
+        for (index, records) in (0..).zip(records) {
+            counter.set_exporter(std::net::IpAddr::from([192, 0, 2, index]));
+            counter.add_records(records);
+        }
+        self.intake.push_counts(epoch, counter.take_counts());
+        self.set_time(epoch, 0);
+        self.runtime.block_on(self.intake.close_epoch(epoch)).report
+    }
+
+    pub fn start_health_monitor(&self) {
+        let (gateway, intake) = (self.gateway.clone(), self.intake.clone());
+        self.runtime.spawn(async move { gateway.monitor_health(&intake).await });
     }
 
     /// Sends `records`, gives the current epoch the result `findings` or else fails it, and then

@@ -5,6 +5,7 @@
 //! it notifies once.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ use crate::views::OwnFloodSummary;
 const API_PATH: &str = "/api/v2/alerts";
 /// The alerts are posted after every epoch, and after this long without one.
 const MAX_POST_INTERVAL: Duration = Duration::from_secs(30);
+/// A firing alert has no `endsAt`, so Alertmanager resolves it after its `resolve_timeout`. It is
+/// therefore repeated this often between the epochs.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Alertmanager {
@@ -71,7 +75,7 @@ impl Alertmanager {
                     context.record_error(None);
                     posted = firing;
                     let next_epoch = timeout(MAX_POST_INTERVAL, follower.wait_for_epoch(epoch));
-                    epoch = next_epoch.await.unwrap_or(epoch);
+                    epoch = self.repeat_alerts_until(&posted, next_epoch).await.unwrap_or(epoch);
                 }
                 Err(refusal) => {
                     context.record_error(Some(refusal.cause));
@@ -79,6 +83,20 @@ impl Alertmanager {
                 }
             }
         }
+    }
+
+    /// Stops repeating `alerts` at a refusal, which the next post reports. It cancels no request, because
+    /// that one could arrive after the alert's end.
+    async fn repeat_alerts_until<T>(&self, alerts: &[Value], end: impl Future<Output = T>) -> T {
+        let (mut end, mut is_repeating) = (pin!(end), !alerts.is_empty());
+        while is_repeating {
+            if let Ok(output) = timeout(REPEAT_INTERVAL, &mut end).await {
+                return output;
+            }
+            let (endpoint, body) = (self.endpoint.clone(), json!(alerts).to_string());
+            is_repeating = send_on_thread(move || endpoint.post_body(body)).await.is_ok();
+        }
+        end.await
     }
 
     /// Alertmanager would announce the end of an alert that has never fired. If it does not answer, all

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sodalis_history::{ConsumerSet, EventCursor, EventLog};
 use tokio::time::sleep;
 
@@ -30,6 +31,8 @@ pub struct EventDelivery {
     consumer_set: ConsumerSet,
     /// Names the cursor in the event log.
     cursor_name: String,
+    /// Why the template last failed on an event. It stays the receiver's error until a reload.
+    omission: Arc<Mutex<Option<String>>>,
 }
 
 pub enum EventSink {
@@ -44,7 +47,11 @@ struct RequestSize {
 }
 
 impl EventSink {
-    fn send_message(&self, message: &EventMessage) -> Result<(), Refusal> {
+    fn send_message(
+        &self,
+        message: &EventMessage,
+        omission: &Mutex<Option<String>>,
+    ) -> Result<(), Refusal> {
         match self {
             Self::Http(endpoint, None) => {
                 let EventMessage { member, has_gap, events } = message;
@@ -54,7 +61,15 @@ impl EventSink {
                 ))
             }
             Self::Http(endpoint, Some(template)) => {
-                let body = template.render_body(message).map_err(Refusal::from_cause)?;
+                let report_omission = |description: String| {
+                    tracing::error!("the template of a webhook has failed: {description}");
+                    *omission.lock() = Some(description);
+                };
+                // Each of the remaining events renders by itself.
+                let body =
+                    template.render_valid_events(message, report_omission).map_err(|error| {
+                        Refusal { may_be_too_large: true, ..Refusal::from_cause(error) }
+                    })?;
                 body.map_or(Ok(()), |body| endpoint.post_body(body))
             }
             Self::Syslog(server) => server.send_message(message),
@@ -71,6 +86,7 @@ impl EventDelivery {
             start: settings.get_start(),
             cursor_name: consumer_set.get_cursor_name(&settings.compute_consumer_id()).to_owned(),
             consumer_set,
+            omission: Arc::default(),
         }
     }
 
@@ -80,7 +96,8 @@ impl EventDelivery {
         let mut size = RequestSize { max_bytes: MAX_REQUEST_BYTES, success_count: 0 };
         loop {
             let result = self.deliver_next_events(context, &mut cursor, &mut size).await;
-            context.record_error(result.as_ref().err().map(|error| format!("{error:#}")));
+            let error = result.as_ref().err().map(|error| format!("{error:#}"));
+            context.record_error(error.or(self.omission.lock().clone()));
             match result {
                 Ok(true) => backoff.reset_delay(),
                 Ok(false) => drop(appends.changed().await),
@@ -151,13 +168,13 @@ impl EventDelivery {
                 has_gap,
                 events: sent.to_vec(),
             };
-            let sink = self.sink.clone();
-            match send_on_thread(move || sink.send_message(&message)).await {
+            let (sink, omission) = (self.sink.clone(), self.omission.clone());
+            match send_on_thread(move || sink.send_message(&message, &omission)).await {
                 Ok(()) => {
                     (events, has_gap) = (remaining, false);
                     size.record_success();
                     backoff.reset_delay();
-                    context.record_error(None);
+                    context.record_error(self.omission.lock().clone());
                 }
                 Err(Refusal { cause, may_be_too_large, retry_after }) => {
                     if may_be_too_large && sent.len() > 1 {

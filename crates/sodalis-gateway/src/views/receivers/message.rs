@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The events of one request.
+#[derive(Clone)]
 pub struct EventMessage {
     pub member: Name,
     /// Whether events before these are missing.

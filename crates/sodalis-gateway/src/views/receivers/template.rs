@@ -10,6 +10,7 @@ use sodalis_history::{Event, EventType};
 
 use super::message::EventMessage;
 use super::sentences::{describe_change, join_sentences};
+use crate::views::EventHeader;
 
 const TEMPLATE_NAME: &str = "template";
 const VARIABLES: [&str; 4] = ["member", "text", "events", "compacted"];
@@ -41,6 +42,29 @@ impl BodyTemplate {
             template.render_body(&message)?;
         }
         Ok(template)
+    }
+
+    /// Renders `message` without the events on which the template fails, which would otherwise hold up
+    /// all later ones. Passes a description of each to `report_omission`.
+    pub fn render_valid_events(
+        &self,
+        message: &EventMessage,
+        mut report_omission: impl FnMut(String),
+    ) -> anyhow::Result<Option<String>> {
+        self.render_body(message).or_else(|_| {
+            let mut valid = EventMessage { events: Vec::new(), ..message.clone() };
+            for event in &message.events {
+                let (member, events) = (message.member.clone(), vec![event.clone()]);
+                match self.render_body(&EventMessage { member, events, has_gap: message.has_gap }) {
+                    Ok(_) => valid.events.push(event.clone()),
+                    Err(error) => {
+                        let EventHeader { id, .. } = serde_json::from_str(event)?;
+                        report_omission(format!("event {id} was skipped: {error:#}"));
+                    }
+                }
+            }
+            self.render_body(&valid)
+        })
     }
 
     /// Returns `None` if there is nothing to send: no event, or a blank body.

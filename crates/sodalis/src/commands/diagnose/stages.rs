@@ -220,9 +220,20 @@ fn check_records(observation: &Observation, warnings: &mut Vec<String>) -> Verdi
     {
         return failure;
     }
-    if totals.records == 0 {
+    let now_millis = status.time.as_millisecond().unsigned_abs();
+    let is_recent = |millis: u64| now_millis.saturating_sub(millis) < MAX_SILENCE_SECONDS * 1000;
+    let (active, idle): (Vec<&ExporterHealth>, Vec<_>) = (status.list_exporters())
+        .filter(|exporter| is_recent(exporter.last_arrival_unix_millis))
+        .partition(|exporter| exporter.find_last_record_millis().is_some_and(is_recent));
+    warnings.extend(
+        idle.iter().map(|it| format!("exporter {} sends datagrams without records", it.address)),
+    );
+    if active.is_empty() {
         return fail_stage(
-            "the datagrams contain no flow record with addresses and packets",
+            format!(
+                "the datagrams of the last {MAX_SILENCE_SECONDS} s contain no flow record with \
+                 addresses and packets"
+            ),
             "apply the flow monitor or the sampler to the routers' external interfaces",
         );
     }

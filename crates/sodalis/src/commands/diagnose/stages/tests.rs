@@ -86,6 +86,7 @@ fn each_fault_fails_its_own_stage() {
         })
     };
     let silent = create_exporter(|it| it.last_arrival_unix_millis -= 121_000);
+    let idle = create_exporter(|it| it.millis_without_records = 121_000);
     let foreign = create_exporter(|it| it.coverage = Coverage::OtherNetworks);
     for (pointer, value, stage, expected_text) in [
         ("/problems", create_problem("disk_failing", true), "gateway", "disk_failing"),
@@ -107,6 +108,7 @@ fn each_fault_fails_its_own_stage() {
             "external_interfaces",
         ),
         (EXPORTERS, without_records(|_| {}), "records", "no flow record"),
+        (EXPORTERS, idle, "records", "no flow record"),
         (EXPORTERS, foreign, "records", "address_space"),
         ("/problems", create_problem("groups_unreachable", true), "groups", "endpoints"),
         ("/intake/epoch", json!(null), "detection", "--wait"),

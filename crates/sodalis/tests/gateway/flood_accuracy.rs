@@ -1,0 +1,211 @@
+//! The rates and times of own floods in every output, against the traffic that was sent.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use jiff::Timestamp;
+use serde_json::{Value, json};
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::{Activity, Findings, Flood, Vector};
+
+use crate::own_floods::wait_for_flood_events;
+use crate::receivers::RecordingServer;
+use crate::support::*;
+
+const PACKET_BYTES: u64 = 468;
+/// Every flood has this rate, which is 20 times the default threshold.
+const PACKETS_PER_SECOND: u64 = 2_000_000;
+/// The exporter's warm-up has ended by then.
+const FIRST_FLOOD_INDEX: u64 = 4;
+const FLOOD_WINDOW_EPOCH_COUNT: u64 = 6;
+
+/// An NTP flood of 198.18.`octets`. The indices count epochs from [`FIRST_FLOOD_INDEX`].
+struct SentFlood {
+    octets: [u8; 2],
+    indices: Range<u64>,
+    /// Whether one record at its end has all of it. Otherwise each epoch has one.
+    is_single_export: bool,
+}
+
+/// Returns a record of `epoch_count` epochs of a flood of 198.18.`octets`.
+pub fn create_flood_record(octets: [u8; 2], epoch_count: u64) -> FlowRecord {
+    let packets = epoch_count * 10 * PACKETS_PER_SECOND / 1000;
+    FlowRecord {
+        src_addr: [11, 0, 0, 1].into(),
+        dst_addr: IpAddr::from([198, 18, octets[0], octets[1]]),
+        protocol: Some(17),
+        src_port: Some(123),
+        dst_port: Some(50_000),
+        packets: Some(packets),
+        bytes: Some(packets * PACKET_BYTES),
+        sampling_interval: 1000.try_into().ok(),
+        duration_millis: Some(10_000 * epoch_count as u32 - 2),
+        ..FlowRecord::EMPTY
+    }
+}
+
+pub fn create_ordinary_record() -> FlowRecord {
+    let record = create_flood_record([100, 1], 1);
+    FlowRecord { src_port: Some(443), packets: Some(1), bytes: Some(1200), ..record }
+}
+
+impl SentFlood {
+    fn new(octets: [u8; 2], indices: Range<u64>) -> Self {
+        Self { octets, indices, is_single_export: false }
+    }
+
+    fn get_destination(&self) -> String {
+        format!("198.18.{}.0/24", self.octets[0])
+    }
+
+    /// Returns the indices of the epochs that the export in the epoch at `index` covers.
+    fn find_export(&self, index: u64) -> Option<Range<u64>> {
+        match self.is_single_export {
+            true => (index + 1 == self.indices.end).then(|| self.indices.clone()),
+            false => self.indices.contains(&index).then_some(index..index + 1),
+        }
+    }
+}
+
+/// Returns the start of the epoch at `index`.
+fn get_time(index: u64) -> Value {
+    let second = 10 * (FIRST_EPOCH.0 + FIRST_FLOOD_INDEX + index);
+    json!(Timestamp::from_second(second as i64).unwrap())
+}
+
+/// Returns the start and the end of all `floods`.
+fn find_period<'a>(floods: impl Iterator<Item = &'a SentFlood> + Clone) -> [u64; 2] {
+    let starts = floods.clone().map(|it| it.indices.start);
+    [starts.min().unwrap(), floods.map(|it| it.indices.end).max().unwrap()]
+}
+
+/// The noise of the packet rate is below the threshold. The bit rate has none.
+#[track_caller]
+fn assert_rates([packet_rate, bit_rate]: [&Value; 2], flood_count: u64) {
+    let parse_rate = |rate: &Value| rate.to_string().trim_matches('"').parse::<u64>().unwrap();
+    let expected = flood_count * PACKETS_PER_SECOND;
+    assert!(
+        parse_rate(packet_rate).abs_diff(expected) <= expected / 20,
+        "{packet_rate}, expected {expected}"
+    );
+    let expected = expected * PACKET_BYTES * 8;
+    assert!(
+        parse_rate(bit_rate).abs_diff(expected) <= expected / 100,
+        "{bit_rate}, expected {expected}"
+    );
+}
+
+/// Runs the epoch at `index`. Its result has the member's vote, as if several members had its floods.
+/// Returns that vote's rate.
+fn run_epoch(gateway: &TestGateway, floods: &[SentFlood], index: u64) -> Option<u64> {
+    let records = floods.iter().filter_map(|flood| {
+        Some(create_flood_record(flood.octets, flood.find_export(index)?.count() as u64))
+    });
+    let records = Vec::from_iter(records.chain([create_ordinary_record()]));
+    let report = gateway.detect_in_records(&[&records]);
+    let rate = report.activity.flood_rates.get(&Vector::Ntp).copied();
+    let floods = rate.map(|it| Flood { vector: Vector::Ntp, min_packets_per_second: it });
+    gateway.publish_findings(&Findings {
+        sources: Vec::from_iter(rate.map(|_| create_flooder("11.0.0.1", &[Vector::Ntp]))),
+        activity: Activity { floods: Vec::from_iter(floods), ..Activity::default() },
+        ..Findings::default()
+    });
+    rate
+}
+
+/// At most `concurrent_count` of `floods` run at once. The gateway restarts before `restart_index`.
+fn check_outputs(floods: &[SentFlood], concurrent_count: u64, restart_index: Option<u64>) {
+    let [chat, alertmanager] = [(); 2].map(|()| RecordingServer::start_server());
+    let settings = format!(
+        "[[webhooks]]\nurl = '{}/'\ntemplate = '\"{{{{ text }}}}\"'\n\
+         [[webhooks]]\nformat = 'alertmanager'\nurl = '{}'",
+        chat.server.url, alertmanager.server.url
+    );
+    let mut gateway = TestGateway::start_gateway(&settings);
+    gateway.wait_for_receivers();
+    (0..FIRST_FLOOD_INDEX).for_each(|_| assert_eq!(run_epoch(&gateway, &[], 0), None));
+    let [start_index, end_index] = find_period(floods.iter());
+    let mut vote_rates = Vec::new();
+    for index in 0..end_index {
+        if Some(index) == restart_index {
+            wait_for_flood_events(&gateway, 1);
+            gateway = gateway.restart_gateway(&settings);
+        }
+        vote_rates.extend(run_epoch(&gateway, floods, index));
+    }
+
+    let status = wait_until("the status has the whole period of the floods", || {
+        let status = gateway.fetch_json("/v1/status")["own_floods"].take();
+        let heaviest = status["heaviest"].as_array()?;
+        let list_times = |name| heaviest.iter().map(move |flood: &Value| flood[name].as_str());
+        let period = json!([list_times("first_seen").min(), list_times("last_seen").max()]);
+        (period == json!([get_time(start_index), get_time(end_index)])).then_some(status)
+    });
+    assert_rates([&status["packets_per_second"], &status["bits_per_second"]], concurrent_count);
+    assert_rates([&json!(vote_rates.iter().max()), &status["bits_per_second"]], concurrent_count);
+    wait_until("the page has the rates of the status", || {
+        let annotations = alertmanager.wait_for_bodies(1).pop()?[0]["annotations"].clone();
+        let has_rate = |name: &str| annotations[name].as_str() == Some(&status[name].to_string());
+        (has_rate("packets_per_second") && has_rate("bits_per_second")).then_some(())
+    });
+
+    for index in end_index..end_index + FLOOD_WINDOW_EPOCH_COUNT + 3 {
+        vote_rates.extend(run_epoch(&gateway, floods, index));
+    }
+    let destinations =
+        std::collections::BTreeSet::from_iter(floods.iter().map(SentFlood::get_destination));
+    let events = wait_for_flood_events(&gateway, 2 * destinations.len());
+    assert_eq!(events.len(), 2 * destinations.len());
+    for event in &events {
+        let [start, end] =
+            find_period(floods.iter().filter(|it| event["destination"] == it.get_destination()));
+        assert_eq!(event["first_seen"], get_time(start), "{event}");
+        assert_rates([&event["peak_packets_per_second"], &event["peak_bits_per_second"]], 1);
+        if event["type"] == "own_flood_ended" {
+            assert_eq!(event["last_seen"], get_time(end), "{event}");
+            let destination = event["destination"].as_str().unwrap();
+            let sentence = format!("{destination} has ended after {} s.", 10 * (end - start));
+            wait_until(&format!("the chat has {sentence:?}"), || {
+                json!(chat.wait_for_bodies(1)).to_string().contains(&sentence).then_some(())
+            });
+        }
+    }
+    let timeline = gateway.fetch_json("/v1/timeline");
+    let lanes = timeline["floods"].as_array().unwrap().iter().filter(|it| it["is_own"] == true);
+    let expected = json!([get_time(start_index), get_time(end_index)]);
+    assert_eq!(Vec::from_iter(lanes.map(|it| json!([it["start"], it["end"]]))), [expected]);
+
+    // A vote starts with the first export, and is repeated for the flood window after the last.
+    let has_export = |&index: &u64| floods.iter().any(|it| it.find_export(index).is_some());
+    let vote_count = end_index + FLOOD_WINDOW_EPOCH_COUNT - 1 - (0..).find(has_export).unwrap();
+    assert_eq!(vote_rates.len() as u64, vote_count);
+    wait_until("the trend has each epoch of the flood", || {
+        let series = gateway.fetch_json("/v1/trends?vector=ntp&since=1h");
+        let counts = series["points"].as_array()?.iter().map(|it| it["epochs"].as_u64().unwrap());
+        (counts.sum::<u64>() == vote_count).then_some(())
+    });
+}
+
+#[test]
+fn flood_that_moves_between_prefixes_and_addresses_is_reported_as_sent() {
+    let targets = (0..).zip([[1, 1], [2, 1], [2, 2], [2, 3], [3, 1]]);
+    let floods = targets.map(|(index, octets)| SentFlood::new(octets, index..index + 1));
+    check_outputs(&Vec::from_iter(floods), 1, None);
+}
+
+#[test]
+fn overlapping_floods_are_reported_as_sent() {
+    check_outputs(&[SentFlood::new([1, 1], 0..3), SentFlood::new([2, 1], 2..5)], 2, None);
+}
+
+#[test]
+fn flood_in_one_export_is_reported_as_sent() {
+    let flood = SentFlood { is_single_export: true, ..SentFlood::new([1, 1], 0..5) };
+    check_outputs(&[flood], 1, None);
+}
+
+#[test]
+fn late_export_of_an_earlier_flood_is_reported_as_sent() {
+    let flood = SentFlood { is_single_export: true, ..SentFlood::new([1, 1], 0..6) };
+    check_outputs(&[flood, SentFlood::new([2, 1], 3..5)], 2, None);
+}
