@@ -38,6 +38,9 @@ pub struct ServerLimits {
     pub member: PartyLimits,
     /// Connections that have not authenticated yet, from all sources together.
     pub max_handshakes: usize,
+    /// The file descriptors of all members together, for their tunnels and for the connections
+    /// beyond one for each lane.
+    pub max_shared_descriptors: usize,
 }
 
 impl Default for ServerLimits {
@@ -61,6 +64,7 @@ impl Default for ServerLimits {
             },
             // The three lanes of 5,000 gateways and of the largest groups, all starting at once.
             max_handshakes: 18_000,
+            max_shared_descriptors: 16_384,
         }
     }
 }
@@ -124,6 +128,10 @@ impl Quota {
         reserved.connections += 1;
         let amounts = Amounts { connections: 1, ..Amounts::default() };
         Ok(Reservation { quota: self.clone(), amounts })
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.usage.lock().reserved.connections
     }
 
     pub fn reserve_request(self: &Arc<Self>, bytes: usize) -> Result<Reservation, CallError> {

@@ -76,6 +76,7 @@ impl Path {
         let stall_timeout = (TUNNEL_STALL_TIMEOUT
             + compute_transfer_allowance(request.message.count_bytes()))
         .min((request.deadline - Instant::now()) * 3 / 4);
+        let _tunnel = self.tunnel_table.add_reference(route.clone());
         let mut call = self.links.send_on_route(&route, request);
         let result = match timeout(stall_timeout, &mut call).await {
             Ok(result) => result,

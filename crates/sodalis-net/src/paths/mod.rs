@@ -12,6 +12,7 @@ mod directory;
 mod monitor;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 
 use std::sync::Arc;
 
@@ -86,6 +87,9 @@ pub trait Links: Send + Sync + 'static {
 
     /// Starts to connect, unless there is a connection.
     fn prepare_route(&self, route: &Route, lane: Lane);
+
+    /// Closes the connections of every lane on `route`. A later call opens a new one.
+    fn close_route(&self, route: &Route);
 
     /// Returns whether the peer has just accepted the TCP connection for which a probe waits, and
     /// the path has not dropped its first packets.

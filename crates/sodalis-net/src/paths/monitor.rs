@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::directory::Directory;
+use super::tunnel::{TunnelReference, TunnelTable};
 use super::{DegradedPath, Links, ProbeTarget, Route};
 use crate::timeouts::*;
 use crate::{Backoff, Peer, RateLimiter, Request};
@@ -42,6 +43,7 @@ pub struct Path {
     pub direct: Route,
     /// The tunnel that new calls use.
     pub tunnel: watch::Sender<Option<Route>>,
+    pub tunnel_table: TunnelTable,
     directory: Arc<Mutex<Directory>>,
     path_table: Weak<PathTable>,
     state: Mutex<PathState>,
@@ -178,8 +180,18 @@ impl Path {
             comparisons: create_schedule(TUNNEL_CHECK_INTERVAL, MAX_PATH_COMPARISON_INTERVAL),
         });
         let (direct, (tunnel, tunnel_suspicion)) = (Route::create_direct(peer), Default::default());
-        let path_table = Arc::downgrade(path_table);
-        Arc::new(Self { links, direct, tunnel, directory, path_table, state, tunnel_suspicion })
+        let (tunnel_table, path_table) =
+            (TunnelTable::new(links.clone()), Arc::downgrade(path_table));
+        Arc::new(Self {
+            links,
+            direct,
+            tunnel,
+            tunnel_table,
+            directory,
+            path_table,
+            state,
+            tunnel_suspicion,
+        })
     }
 
     pub fn get_overdue_delay(&self) -> Duration {
@@ -226,11 +238,12 @@ impl Path {
 
     async fn monitor_path(self: Arc<Self>) {
         while self.take_probe_request() {
-            if let Some(mut route) = self.check_direct_path().await {
+            if let Some(mut tunnel) = self.check_direct_path().await {
                 let tunnel_round_trip = Mutex::new(Duration::ZERO);
                 let use_tunnels = async {
-                    while let Some(next) = self.use_tunnel(&route, &tunnel_round_trip).await {
-                        route = next;
+                    while let Some(next) = self.use_tunnel(&tunnel.route, &tunnel_round_trip).await
+                    {
+                        tunnel = next;
                     }
                 };
                 tokio::select! {
@@ -259,7 +272,7 @@ impl Path {
     }
 
     /// Probes until eight probes in a row are fast, or the first is. Returns a much better tunnel.
-    async fn check_direct_path(&self) -> Option<Route> {
+    async fn check_direct_path(&self) -> Option<TunnelReference<'_>> {
         let (mut stall_bits, mut total_duration) = (0_u8, Duration::ZERO);
         let mut longest_round_trip = Duration::ZERO;
         // The uploads of many members fill a node's link, and a tunnel would wait in the same queue.
@@ -300,7 +313,7 @@ impl Path {
     }
 
     /// Returns the round trip of the direct path. If that does not answer, returns a tunnel that does.
-    async fn probe_or_find_tunnel(&self) -> Result<Duration, Option<Route>> {
+    async fn probe_or_find_tunnel(&self) -> Result<Duration, Option<TunnelReference<'_>>> {
         let start_time = Instant::now();
         let mut probe = self.links.probe_route(&self.direct);
         let silence_timeout = PATH_SILENCE_TIMEOUT + self.get_load_allowance();
@@ -332,7 +345,7 @@ impl Path {
     }
 
     /// Returns a tunnel that does not stall during a time in which the direct path keeps stalling.
-    async fn compare_with_tunnel(&self, attempt: SearchAttempt) -> Option<Route> {
+    async fn compare_with_tunnel(&self, attempt: SearchAttempt) -> Option<TunnelReference<'_>> {
         let confirm_stalls = async {
             let mut stall_count = 0;
             for _ in 0..SERIES_PROBE_COUNT / 2 {
@@ -350,7 +363,7 @@ impl Path {
     }
 
     /// Returns the first tunnel that opens and passes the probes of `search`, of one through each group.
-    async fn open_tunnel(&self, search: Search<'_>) -> Option<Route> {
+    async fn open_tunnel(&self, search: Search<'_>) -> Option<TunnelReference<'_>> {
         let (peer, fast_probe_count) = (&self.direct.peer, search.get_fast_probe_count());
         let is_reachable_from_other_group = AtomicBool::new(false);
         let call_count = AtomicU32::new(0);
@@ -394,19 +407,27 @@ impl Path {
                 forwarder = check_forwarder(first) => forwarder?,
                 Some(forwarder) = check_second => forwarder,
             };
-            let route = forwarder.extend_to(peer);
-            self.links.prepare_route(&route, Lane::Bulk);
-            self.links.probe_route(&route).await.ok()?;
+            let tunnel = self.tunnel_table.add_reference(forwarder.extend_to(peer));
+            let route = &tunnel.route;
+            // Most tunnels to a slow peer fail a probe, so the bulk lane connects only during the last ones.
+            let bulk_probe_index = fast_probe_count.checked_sub(OUTAGE_PROBE_COUNT);
+            if bulk_probe_index.is_none() {
+                self.links.prepare_route(route, Lane::Bulk);
+            }
+            self.links.probe_route(route).await.ok()?;
             // A faster probe shows that an earlier one has stalled.
             let (mut fastest, mut slowest) = (round_trip, round_trip);
-            for _ in 0..fast_probe_count {
-                let (start_time, probe) = (Instant::now(), self.links.probe_route(&route));
+            for probe_index in 0..fast_probe_count {
+                if Some(probe_index) == bulk_probe_index {
+                    self.links.prepare_route(route, Lane::Bulk);
+                }
+                let (start_time, probe) = (Instant::now(), self.links.probe_route(route));
                 timeout(search.compute_probe_timeout(fastest), probe).await.ok()?.ok()?;
                 let duration = start_time.elapsed();
                 (fastest, slowest) = (fastest.min(duration), slowest.max(duration));
                 (slowest <= search.compute_probe_timeout(fastest)).then_some(())?;
             }
-            Some(route)
+            Some(tunnel)
         };
         let random = self.links.draw_random();
         let skips_stalled = matches!(search, Search::Comparison(_));
@@ -476,7 +497,7 @@ impl Path {
         &self,
         route: &Route,
         tunnel_round_trip: &Mutex<Duration>,
-    ) -> Option<Route> {
+    ) -> Option<TunnelReference<'_>> {
         let mut suspicion = pin!(self.tunnel_suspicion.notified());
         if self.set_tunnel(Some(route)) {
             let addresses = Vec::from_iter(route.forwarders.iter().map(|it| it.address.as_str()));
@@ -508,7 +529,7 @@ impl Path {
             never = withdraw_if_down => never,
         };
         sleep(MIN_RETRY_DELAY).await;
-        replacement.or_else(|| self.tunnel.borrow().clone())
+        replacement.or_else(|| Some(self.tunnel_table.add_reference(self.tunnel.borrow().clone()?)))
     }
 
     /// Returns once the direct path is reliably fast, or the peer is no longer called. Nothing that

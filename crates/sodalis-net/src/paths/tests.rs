@@ -1,6 +1,7 @@
+use std::collections::BTreeSet;
 use std::future::pending;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use sodalis_base::Party;
@@ -51,6 +52,8 @@ impl Links for SmallPacketLinks {
 
     fn prepare_route(&self, _route: &Route, _lane: Lane) {}
 
+    fn close_route(&self, _route: &Route) {}
+
     fn draw_random(&self) -> u64 {
         0
     }
@@ -94,6 +97,8 @@ impl Links for QueuedLinks {
 
     fn prepare_route(&self, _route: &Route, _lane: Lane) {}
 
+    fn close_route(&self, _route: &Route) {}
+
     fn draw_random(&self) -> u64 {
         0
     }
@@ -112,4 +117,97 @@ async fn queue_at_a_node_starts_a_search_for_a_tunnel_only_in_a_small_consortium
         let has_searched = links.forwarder_call_count.load(Relaxed) > 0;
         assert_eq!(has_searched, is_search_expected, "member_count={member_count}");
     }
+}
+
+/// Records the connections of tunnels. Each packet to b2 takes `target_delay`, on every route.
+#[derive(Default)]
+struct RecordingLinks {
+    target_delay: Duration,
+    is_direct_path_blocked: AtomicBool,
+    open_connections: Mutex<BTreeSet<(Route, Lane)>>,
+    opened_lanes: Mutex<Vec<Lane>>,
+}
+
+impl RecordingLinks {
+    async fn exchange_packet(&self, route: &Route, lane: Lane) {
+        self.prepare_route(route, lane);
+        while *route == Route::create_direct(&get_target())
+            && self.is_direct_path_blocked.load(Relaxed)
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+        sleep(if route.peer == get_target() { self.target_delay } else { Duration::ZERO }).await;
+    }
+
+    fn create_selector(self: &Arc<Self>) -> Arc<PathSelector> {
+        let paths = PathSelector::new(self.clone());
+        let create_node = |name: &str| NodeAddress { address: name.into(), is_forwarder: true };
+        paths.set_group_nodes(GroupId::A, ["a1", "a2"].map(create_node));
+        paths.set_group_nodes(GroupId::B, ["b1", "b2"].map(create_node));
+        paths
+    }
+}
+
+#[async_trait::async_trait]
+impl Links for RecordingLinks {
+    async fn send_on_route(&self, route: &Route, request: Request) -> Result<Message, CallError> {
+        self.exchange_packet(route, request.lane).await;
+        Ok(Message::default())
+    }
+
+    async fn probe_route(&self, route: &Route) -> Result<(), CallError> {
+        self.exchange_packet(route, Lane::Control).await;
+        Ok(())
+    }
+
+    fn prepare_route(&self, route: &Route, lane: Lane) {
+        if !route.is_direct() && self.open_connections.lock().insert((route.clone(), lane)) {
+            self.opened_lanes.lock().push(lane);
+        }
+    }
+
+    fn close_route(&self, route: &Route) {
+        self.open_connections.lock().retain(|(other, _)| other != route);
+    }
+
+    fn draw_random(&self) -> u64 {
+        0
+    }
+}
+
+async fn call_target(paths: &PathSelector) {
+    let request = Request::encode_rpc(&Echo, Vec::new(), Duration::from_secs(30));
+    paths.send_request(&get_target(), request).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn tunnels_to_a_slow_peer_get_no_bulk_lane_and_close_with_their_search() {
+    let links =
+        Arc::new(RecordingLinks { target_delay: Duration::from_millis(220), ..Default::default() });
+    let paths = links.create_selector();
+    for _ in 0..100 {
+        call_target(&paths).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(*links.open_connections.lock(), [].into());
+    assert_eq!(BTreeSet::from_iter(links.opened_lanes.lock().clone()), [Lane::Control].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_selected_tunnel_stays_open_and_closes_when_the_direct_path_returns() {
+    let links = Arc::new(RecordingLinks {
+        target_delay: Duration::from_millis(10),
+        is_direct_path_blocked: true.into(),
+        ..Default::default()
+    });
+    let paths = links.create_selector();
+    call_target(&paths).await;
+    let forwarder = paths.list_degraded_paths()[0].forwarder.clone().unwrap();
+    let route = Route::create_direct(&forwarder).extend_to(&get_target());
+    let expected = [Lane::Control, Lane::Bulk].map(|lane| (route.clone(), lane));
+    assert_eq!(*links.open_connections.lock(), expected.into());
+
+    links.is_direct_path_blocked.store(false, Relaxed);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(*links.open_connections.lock(), [].into());
 }

@@ -80,6 +80,10 @@ impl Links for TlsLinks {
         self.get_link(route, lane);
     }
 
+    fn close_route(&self, route: &Route) {
+        self.links.lock().retain(|(other, _), _| other != route);
+    }
+
     fn is_in_handshake(&self, route: &Route) -> bool {
         self.find_link(route, Lane::Control).is_some_and(|calls| calls.is_in_handshake())
     }

@@ -214,7 +214,9 @@ impl TlsTransport {
         }
         let (endpoint, links, paths) =
             (self.endpoint.clone(), self.links.clone(), self.paths.clone());
-        let server = Server { endpoint, links, paths, router, limits, quotas: Mutex::default() };
+        let shared_descriptors = server::create_descriptor_pool(&limits);
+        let quotas = Mutex::default();
+        let server = Server { endpoint, links, paths, router, limits, quotas, shared_descriptors };
         Arc::new(server).serve_listener(listener)
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sodalis_base::Party;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,6 +26,11 @@ use crate::paths::PathSelector;
 use crate::time_budget::run_within_budget;
 use crate::timeouts::{HANDSHAKE_TIMEOUT, MAX_RETRY_DELAY};
 
+/// A member's connections up to this number need no shared descriptor: one for each lane.
+const GUARANTEED_CONNECTION_COUNT: usize = 4;
+/// A forwarder has a socket to the caller, and one to the target.
+const DESCRIPTORS_PER_TUNNEL: u32 = 2;
+
 pub struct Server {
     pub endpoint: Arc<Endpoint>,
     pub links: Arc<TlsLinks>,
@@ -32,6 +38,13 @@ pub struct Server {
     pub router: Router,
     pub limits: ServerLimits,
     pub quotas: Mutex<BTreeMap<(Party, QuotaScope), Arc<Quota>>>,
+    /// See [`ServerLimits::max_shared_descriptors`].
+    pub shared_descriptors: Arc<Semaphore>,
+}
+
+/// The members' tunnels must leave descriptors for files, for the groups and for direct connections.
+pub fn create_descriptor_pool(limits: &ServerLimits) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(limits.max_shared_descriptors.min(get_descriptor_limit() / 4)))
 }
 
 /// A party has a quota for each scope, so that no other party can use up the one that it needs.
@@ -101,7 +114,7 @@ impl Server {
     async fn admit_client(
         &self,
         socket: std::net::TcpStream,
-    ) -> io::Result<(Connection<ServerStream>, Purpose, Reservation)> {
+    ) -> io::Result<(Connection<ServerStream>, Purpose, (Reservation, OwnedSemaphorePermit))> {
         let handshake = self.endpoint.accept_client(TcpStream::from_std(socket)?);
         let (connection, purpose) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let party = &connection.remote.party;
@@ -109,9 +122,21 @@ impl Server {
             Workload::Tunnel => QuotaScope::OpenedTunnels,
             _ => QuotaScope::Calls,
         };
-        let reservation = (self.get_quota(party, scope).reserve_connection())
+        let quota = self.get_quota(party, scope.clone());
+        let reservation = (quota.reserve_connection())
             .map_err(|error| io::Error::other(format!("{party}: {error}")))?;
-        Ok((connection, purpose, reservation))
+        let descriptor_count = match scope {
+            _ if matches!(party, Party::Group(_)) || party == self.router.get_own_party() => 0,
+            QuotaScope::Calls => (quota.count_connections() > GUARANTEED_CONNECTION_COUNT).into(),
+            _ => DESCRIPTORS_PER_TUNNEL,
+        };
+        let descriptors = self.shared_descriptors.clone().try_acquire_many_owned(descriptor_count);
+        let descriptors = descriptors.map_err(|_| {
+            io::Error::other(format!(
+                "{party}: the members' shared file descriptors are all in use"
+            ))
+        })?;
+        Ok((connection, purpose, (reservation, descriptors)))
     }
 
     pub fn get_quota(&self, party: &Party, scope: QuotaScope) -> Arc<Quota> {

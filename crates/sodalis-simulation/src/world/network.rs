@@ -163,6 +163,12 @@ impl Links for SimulatedLinks {
         let _ = self.get_connection(route, lane);
     }
 
+    fn close_route(&self, route: &Route) {
+        for (_, connection) in self.connections.lock().extract_if(.., |key, _| key.0 == *route) {
+            connection.failure.cancel();
+        }
+    }
+
     fn draw_random(&self) -> u64 {
         self.machine.world.draw_number(0..=u64::MAX)
     }

@@ -147,6 +147,35 @@ async fn tunnels_have_a_quota_for_each_caller_apart_from_its_calls() {
 }
 
 #[tokio::test]
+async fn members_share_one_limit_for_tunnels_and_additional_connections() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let limits = ServerLimits { max_shared_descriptors: 2, ..ServerLimits::default() };
+    let (forwarder, forwarder_peer) = start_forwarder(&fixture, limits).await;
+    register_node(&forwarder, &fixture.peer);
+    let (tunnel, direct) =
+        (create_tunnel(&fixture.peer, &forwarder_peer), Route::create_direct(&forwarder_peer));
+    let first_member = fixture.create_transport(&get_member(0));
+    first_member.links.probe_route(&tunnel).await.unwrap();
+
+    let [additional, guaranteed @ ..] = [(); 5].map(|()| fixture.create_transport(&get_member(1)));
+    additional.links.probe_route(&tunnel).await.unwrap_err();
+    for transport in &guaranteed {
+        transport.links.probe_route(&direct).await.unwrap();
+    }
+    additional.links.probe_route(&direct).await.unwrap_err();
+    fixture.create_transport(&SERVER).links.probe_route(&tunnel).await.unwrap();
+
+    additional.links.close_route(&direct);
+    first_member.links.close_route(&tunnel);
+    let wait_for_tunnel = async {
+        while additional.links.probe_route(&tunnel).await.is_err() {
+            tokio::time::sleep(MIN_RETRY_DELAY).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_tunnel).await.expect("the closed tunnel has kept its descriptors");
+}
+
+#[tokio::test]
 async fn responses_to_one_caller_leave_the_tunnel_quota_of_another() {
     let fixture = Fixture::start_servers(|_| {}).await;
     let mut limits = ServerLimits::default();
