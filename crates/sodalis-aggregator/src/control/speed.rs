@@ -13,7 +13,7 @@ use sodalis_host::CpuTicks;
 use sodalis_net::timeouts::{MEASUREMENT_TIMEOUT, PROBE_TIMEOUT, TOLERATED_STALL};
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::Digest;
-use sodalis_protocol::epoch::{Measurement, Resource, RoundKind};
+use sodalis_protocol::epoch::{Measurement, Resource, RosterNode, RoundKind};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -196,15 +196,19 @@ impl<'a> Meter<'a> {
         // With a single peer, its slow link would count as this node's.
         nodes.sort_by_key(|node| !node.is_usable());
         nodes.truncate(nodes.iter().filter(|node| node.is_usable()).count().max(2));
-        let mut links = (nodes.iter().cycle()).map(|node| {
-            self.measure_link(create_peer(context.group, &node.address), is_loaded, timeout_factor)
-        });
-        if let Ok(Some(result)) = timeout(TOLERATED_STALL, links.next()?).await
+        let measure_link = |node| self.measure_link(node, is_loaded, timeout_factor);
+        if let Ok(Some(result)) = timeout(TOLERATED_STALL, measure_link(nodes.first()?)).await
             && result.is_acceptable()
         {
             return Some(result);
         }
-        let mut repetitions = FuturesUnordered::from_iter(links.take(nodes.len().min(2)));
+        let mut peers =
+            Vec::from_iter(nodes.iter().copied().cycle().skip(1).take(nodes.len().min(2)));
+        // Only a voter has a connection for probes, and a handshake needs large packets.
+        if !peers.iter().any(|node| node.is_voter) {
+            peers.extend(nodes.iter().find(|node| node.is_voter));
+        }
+        let mut repetitions = FuturesUnordered::from_iter(peers.into_iter().map(measure_link));
         let mut results = Vec::new();
         while let Some(result) = repetitions.next().await {
             if result.is_some_and(|result| result.is_acceptable()) {
@@ -218,18 +222,25 @@ impl<'a> Meter<'a> {
         results.into_iter().min_by_key(compute_total_duration)
     }
 
-    /// A link whose probes fail counts as slow if it still carries a small call, as when it drops large
-    /// packets. The leader's probes then pass too, so nothing else would take the node's shards away.
+    /// A link whose measurement fails counts as slow if it still carries a liveness probe, as when it drops
+    /// large packets. The leader's probes then pass too, so nothing else would take the node's shards away.
+    /// A call on another lane would not show that, because it can be queued behind a large message.
     async fn measure_link(
         &self,
-        peer: Peer,
+        node: &RosterNode,
         is_loaded: bool,
         timeout_factor: f64,
     ) -> Option<Measurement> {
+        let peer = create_peer(self.context.group, &node.address);
         if let Some(result) = self.run_link_probes(peer.clone(), is_loaded, timeout_factor).await {
             return Some(result);
         }
-        self.context.client.call_rpc(&peer, &ControlEcho, PROBE_TIMEOUT).await.ok()?;
+        if self.context.probes.find_liveness(&node.name) == Some(false) {
+            return None;
+        }
+        timeout(PROBE_TIMEOUT, repeat_overdue_probe(self.context, &peer, Duration::ZERO))
+            .await
+            .ok()?;
         let mut result = Measurement::default();
         result[Resource::LinkRate] = MEASUREMENT_TIMEOUT.mul_f64(timeout_factor);
         Some(result)
