@@ -19,4 +19,14 @@
 - **Cost:** an interruption counts only from its detection, which takes 0.6 to 1.6 s. While a quorum works for less than half of the time, a stopped gateway still fails every epoch.
 - **Tests:** the `stopped_gateway_*` tests in `outages.rs`. Two of them fail without the earlier intervals. The one for the remaining case is an expected failure.
 
+## Regression: it still did under longer interruptions, or restarts of the leaders
+
+- **Found by** an independent model that tested the core, for the restarts.
+- **Symptom:** every leader restarted within 10 s of its start, and one gateway was stopped. Every epoch failed, although a quorum worked throughout.
+- **Cause:** each process measures the quorum from its own start, so no leader had seen 10 s of it. As above, a failed epoch left the stopped gateway expected.
+- **Fix:** the replicated state keeps who had a certificate in each failed epoch. If failed epochs that span `max_seal_deadline_ms` all have the same majority, the group expects only those members, and any that announce themselves. One outage cannot end in all of those epochs, and one group cannot cause any.
+- **Rejected:** comparing two open epochs, which would fail none. The end of one outage gives both the same early members.
+- **Cost:** a list of names for each retained failed epoch. Release 0.4.0 ignores the field. The first two epochs still fail, so the expected failure stays.
+- **Tests:** the two `stopped_gateway_fails_only_two_epochs_*` tests, which fail without the fix, and `repeated_outages_leave_out_no_member`.
+
 The first version also applied on a logical clock. Every privacy test then waited 100 s of real time for its first seal, so the rule now needs the system clock.

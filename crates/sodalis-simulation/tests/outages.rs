@@ -106,6 +106,16 @@ fn outage_that_outlasts_the_window_leaves_out_no_member() {
 /// Runs `inject_faults` from a close on, and stops one gateway 5 s later. Checks that the next three
 /// epochs are published with all other members.
 fn check_stopped_gateway(groups: GroupSet, seed: u64, inject_faults: impl AsyncFn(&Cluster)) {
+    check_stopped_gateway_after(0, groups, seed, inject_faults);
+}
+
+/// Like [`check_stopped_gateway`], but `failure_count` epochs before those three may fail.
+fn check_stopped_gateway_after(
+    failure_count: u64,
+    groups: GroupSet,
+    seed: u64,
+    inject_faults: impl AsyncFn(&Cluster),
+) {
     let report = run_simulation(seed, async |world| {
         world.set_groups(groups);
         let shape = ClusterShape { member_count: MEMBER_COUNT, ..ClusterShape::SMALLEST };
@@ -115,15 +125,17 @@ fn check_stopped_gateway(groups: GroupSet, seed: u64, inject_faults: impl AsyncF
         let stop_gateway = async {
             cluster.sleep_until_offset(5_000).await;
             cluster.gateways[MEMBER_COUNT - 1].cut_power();
-            [0, 1, 2].map(|offset| cluster.get_current_epoch() + offset)
+            cluster.get_current_epoch()
         };
-        let (epochs, ()) = join(stop_gateway, inject_faults(&cluster)).await;
-        cluster.wait_for_result(epochs[2]).await;
+        let (first_epoch, ()) = join(stop_gateway, inject_faults(&cluster)).await;
+        cluster.wait_for_result(first_epoch + failure_count + 2).await;
         let results = cluster.list_results(&cluster.gateways[0]);
-        for epoch in epochs {
+        for offset in 0..failure_count + 3 {
+            let epoch = first_epoch + offset;
             let result = results.iter().find(|it| it.epoch == epoch);
             let summary = result.map(|it| (it.status, it.contributors.len()));
-            if summary != Some((Status::Published, MEMBER_COUNT - 1)) {
+            let is_excused = offset < failure_count && summary == Some((Status::Failed, 0));
+            if !is_excused && summary != Some((Status::Published, MEMBER_COUNT - 1)) {
                 world.report_violation("outage", format_args!("epoch {epoch} is {summary:?}"));
             }
         }
@@ -167,6 +179,61 @@ fn stopped_gateway_fails_no_epoch_while_the_quorum_has_short_interruptions() {
 #[should_panic(expected = "is Some((Failed")]
 fn stopped_gateway_fails_no_epoch_while_the_quorum_is_mostly_interrupted() {
     check_interrupted_quorum(3_000);
+}
+
+#[test]
+fn stopped_gateway_fails_only_two_epochs_while_the_quorum_is_mostly_interrupted() {
+    check_stopped_gateway_after(2, GroupSet::FOUR, 0, async |cluster| {
+        let loss = GroupFault::CutOff.inject_into(cluster, D, Duration::from_secs(108));
+        let pauses = async {
+            pause_groups_in_turn(cluster, &[C], 3_000).await;
+            pause_groups_in_turn(cluster, &[C], 3_000).await;
+        };
+        join(loss, pauses).await;
+    });
+}
+
+/// No node then has measured the quorum for 10 s.
+#[test]
+fn stopped_gateway_fails_only_two_epochs_while_all_nodes_restart_in_turn() {
+    check_stopped_gateway_after(2, GroupSet::FOUR, 0, async |cluster| {
+        for index in (0..3).cycle().take(36) {
+            for node in [A, B, C, D].map(|group| &cluster.nodes[group][index]) {
+                node.kill_process();
+                node.start_process();
+            }
+            sleep(Duration::from_secs(3)).await;
+        }
+    });
+}
+
+/// Each outage ends shortly before an endorsement deadline, when only some members have retried.
+#[test]
+fn repeated_outages_leave_out_no_member() {
+    (0..8).into_par_iter().for_each(|index| {
+        let report = run_simulation(index, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape { member_count: MEMBER_COUNT, ..ClusterShape::SMALLEST };
+            let cluster = Cluster::start_machines(&world, shape);
+            cluster.wait_for_result(FIRST_EPOCH + 1).await;
+            cluster.sleep_until_offset(-100).await;
+            let quorum_duration = Duration::from_millis(200 + 300 * index);
+            let outage_duration = Duration::from_secs(10) - quorum_duration;
+            for _ in 0..6 {
+                let cut_off = |it| GroupFault::CutOff.inject_into(&cluster, it, outage_duration);
+                join_all([C, D].map(cut_off)).await;
+                sleep(quorum_duration).await;
+            }
+            cluster.wait_for_result(cluster.get_current_epoch() + 1).await;
+            for result in &cluster.list_results(&cluster.gateways[0])[2..] {
+                let (epoch, count) = (result.epoch, result.contributors.len());
+                if result.status != Status::Failed && count != MEMBER_COUNT {
+                    world.report_violation("outage", format!("epoch {epoch} has {count} members"));
+                }
+            }
+        });
+        assert_eq!(report.violations, [""; 0], "index={index}");
+    });
 }
 
 #[test]

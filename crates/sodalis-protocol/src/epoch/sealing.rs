@@ -13,7 +13,9 @@ use super::{Arrivals, ArrivalsByEpoch, EpochState, GroupState, Participation, Pl
 use crate::config::ClockKind;
 use crate::ledger::Manifest;
 use crate::rpc::{Access, Rpc};
-use crate::{Consortium, Digest, Epoch, Gap, GroupId, Name, Party, Signed, Statement};
+use crate::{
+    Configuration, Consortium, Digest, Epoch, Gap, GroupId, Name, Party, Signed, Statement,
+};
 
 /// A member that missed this many seals without a timely upload between them is a straggler.
 const STRAGGLER_MISS_COUNT: usize = 2;
@@ -111,13 +113,28 @@ impl GroupState {
             || self.find_participation(epoch).is_some_and(|known| known.announced.contains(member))
     }
 
-    /// Returns the participation in the epochs from `epoch` back to the last one that had uploads and a
-    /// complete wait. The flag is `false` if the group retains no such epoch.
-    fn list_recent_participations(&self, epoch: Epoch) -> (Vec<&Participation>, bool) {
+    /// Returns the participation in the epochs from `epoch` back to the last one that shows which members
+    /// are active. The flag is `false` if the group retains no such epoch.
+    ///
+    /// An epoch with uploads and a complete wait shows that. So do failed epochs in which the same majority
+    /// had certificates, if they span `max_seal_deadline_ms`. No single outage ends in all of those.
+    fn list_recent_participations(
+        &self,
+        epoch: Epoch,
+        configuration: &Configuration,
+    ) -> (Vec<&Participation>, bool) {
         let open = self.get_open_epochs().range(..=epoch).map(|(_, it)| &it.participation);
         let finals = self.get_final_epochs().range(..=epoch).map(|(_, it)| &it.participation);
         let mut participations = Vec::from_iter(finals.chain(open));
-        let index = participations.iter().rposition(|it| it.is_complete && !it.uploaded.is_empty());
+        let complete_index =
+            participations.iter().rposition(|it| it.is_complete && !it.uploaded.is_empty());
+        let timing = configuration.timing;
+        let run_length = 1 + timing.max_seal_deadline_ms.div_ceil(timing.get_epoch_millis()).max(1);
+        let run_index = participations.windows(run_length as usize).rposition(|run| {
+            run[0].certified.len() > configuration.members.len() / 2
+                && run.iter().all(|it| it.certified == run[0].certified)
+        });
+        let index = complete_index.max(run_index);
         (participations.split_off(index.unwrap_or(0)), index.is_some())
     }
 
@@ -235,11 +252,11 @@ impl Planner<'_> {
         );
         let follows_outage = self.follows_outage(epoch);
         // After an outage or an abort, absence from the previous epoch says nothing.
-        let (recent, has_complete_epoch) =
-            self.state.list_recent_participations(epoch.get_previous().unwrap_or_default());
+        let (recent, has_complete_epoch) = (self.state)
+            .list_recent_participations(epoch.get_previous().unwrap_or_default(), configuration);
         let is_expected = |name: &Name| {
             self.state.is_expected(epoch, name)
-                || recent.iter().any(|it| it.uploaded.contains(name) || it.abstained.contains(name))
+                || recent.iter().any(|it| it.was_active(name))
                 || follows_outage && !has_complete_epoch
         };
         let missing = configuration.members.keys().filter(|&name| {

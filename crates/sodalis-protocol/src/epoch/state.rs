@@ -248,6 +248,8 @@ impl GroupState {
             let mut participation = open.participation.clone();
             if let Some(manifest) = entry.outcome.get_manifest() {
                 participation.add_contributors(manifest);
+            } else if !participation.is_complete {
+                participation.certified = open.list_certified().map(|it| it.0.clone()).collect();
             }
             let lacks_body =
                 entry.outcome.get_body_hash().is_some_and(|it| !open.stored_bodies.contains(&it));

@@ -206,7 +206,13 @@ pub(super) fn convert_state(stored: StoredState) -> GroupState {
 fn convert_participation(stored: StoredParticipation, accepted: &Contributors) -> Participation {
     let StoredParticipation { announced, abstained, refused, has_own_seal } = stored;
     let uploaded = refused.into_iter().chain(accepted.keys().cloned()).collect();
-    Participation { announced, abstained, uploaded, is_complete: has_own_seal }
+    Participation {
+        announced,
+        abstained,
+        uploaded,
+        is_complete: has_own_seal,
+        ..Default::default()
+    }
 }
 
 impl EpochState {
