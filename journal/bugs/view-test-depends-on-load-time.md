@@ -18,3 +18,4 @@ In 300 runs beside other clusters and a build, that announcement never varied. T
 - **Cause:** the test went on once every group had a submission's certificate, which among three groups needs only two acceptances, and cancelled the upload. The slowest group's shards were then missing from that epoch's record.
 - **Proof:** a proxy that held one upload call of m03 for 4 s made the test fail with `member m03: shares.upload.v2 0`, whatever the input. With the fix, it passes with that delay.
 - **Fix:** the test uploads until all three primaries have acknowledged every shard. It does not call the spare, to which a late acceptance would send the shares in some epochs only.
+- **Check:** 300 runs in a row then passed, at load averages of 80 to 250 on 32 cores.

@@ -93,7 +93,9 @@ pub fn confirm_time(times: impl IntoIterator<Item = u64>, groups: GroupSet) -> O
     let &[.., second_latest, latest] = &times[..] else { return None };
     match groups.len().checked_sub(times.len())? {
         0 => Some(second_latest),
-        1 => (latest - times[0] <= MAX_CONFIRMED_SKEW_MILLIS).then_some(latest),
+        1 if latest - second_latest <= MAX_CONFIRMED_SKEW_MILLIS => Some(latest),
+        // Two of three answers are right, so their median lies between those.
+        1 if times.len() == 3 => Some(second_latest),
         _ => None,
     }
 }
@@ -144,7 +146,9 @@ mod tests {
             assert_eq!(confirm(groups.len() - 2, None), None);
             for wrong in [0, NOW - 1_001, NOW + 1_001, u64::MAX] {
                 assert_eq!(confirm(groups.len() - 1, Some(wrong)), Some(NOW));
-                assert_eq!(confirm(groups.len() - 2, Some(wrong)), None);
+                let expected = (groups == GroupSet::FOUR).then_some(NOW);
+                assert_eq!(confirm(groups.len() - 2, Some(wrong)), expected);
+                assert_eq!(confirm(groups.len() - 3, Some(wrong)), None);
             }
         }
     }

@@ -9,9 +9,10 @@ use futures::future::join_all;
 use rayon::prelude::*;
 use sodalis_host::Host;
 use sodalis_net::Peer;
+use sodalis_protocol::ledger::Status;
 use sodalis_protocol::member_api::GetGroupStatus;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, Party};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Machine, run_simulation};
@@ -349,4 +350,32 @@ fn nodes_report_a_step_of_their_clocks_at_once_beside_a_hung_voter() {
             );
         });
     });
+}
+
+/// Stops four groups, and starts the first ones again with `offsets_millis` on their clocks.
+fn check_restart_with_offsets(offsets_millis: &[i64]) {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        cluster.nodes.iter_values().flatten().for_each(|node| node.kill_process());
+        for (group, &offset_millis) in GroupSet::FOUR.into_iter().zip(offsets_millis) {
+            for node in &cluster.nodes[group] {
+                node.conditions.send_modify(|it| it.clock_offset_millis = offset_millis);
+                node.start_process();
+            }
+        }
+        let epoch = cluster.get_current_epoch() + 3;
+        cluster.wait_for_result(epoch).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        let status = results.iter().find(|it| it.epoch == epoch).map(|it| it.status);
+        assert_eq!(status, Some(Status::Published), "offsets_millis={offsets_millis:?}");
+    });
+    assert_eq!(report.violations, [""; 0], "offsets_millis={offsets_millis:?}");
+}
+
+#[test]
+fn three_of_four_groups_resume_after_a_restart_although_one_has_wrong_clocks() {
+    let offsets_millis = [-15_000, -2_000, 2_000, 15_000];
+    offsets_millis.into_par_iter().for_each(|it| check_restart_with_offsets(&[0, 0, it]));
 }
