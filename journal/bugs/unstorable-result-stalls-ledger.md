@@ -6,4 +6,4 @@
 - **Fix:** a leader prefers a valid failure once the endorsement deadline has passed, every group has had a view, and a quorum has been in contact for 10 s. The last condition lets a group that returns from an outage fetch the result first. Which values are valid has not changed, so 0.4.0 accepts these proposals.
 - **Rejected:** alternating the two outcomes by view. Views last 8 s by then, so the failure would miss the limit of 30 s.
 - **Still open:** if the third group's log stops too before its abort, that is the [stall of three groups](ledger-stall.md).
-- **Tests:** `epochs_fail_on_time_while_one_of_three_groups_cannot_store_results`, which failed before the fix, and `no_impairment_of_one_group_stalls_the_ledger` in the model check.
+- **Tests:** `epochs_fail_on_time_while_one_of_three_groups_cannot_store_results`, which failed before the fix, and `no_impairment_of_one_group_stalls_the_ledger` in the model check, which finds the stall under the old rule.

@@ -12,10 +12,10 @@ use super::group::HonestGroup;
 use super::model::{BODY_HASH, ProtocolModel, World};
 use crate::group::{FIRST, create_default_planner};
 
-const ROUND_MILLIS: u64 = 200;
+pub const ROUND_MILLIS: u64 = 200;
 /// The check starts this long after the last close, and ends at the limit of P8.
 const START_OFFSET_MILLIS: u64 = 6_000;
-const END_OFFSET_MILLIS: u64 = 30_000;
+pub const END_OFFSET_MILLIS: u64 = 30_000;
 
 /// What keeps a running group from some of its statements.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -10,6 +10,7 @@
 mod checkpoints;
 mod faulty_group;
 mod group;
+mod handovers;
 mod liveness;
 mod model;
 mod properties;
