@@ -126,7 +126,8 @@ class Upgrade:
         assert f"could not follow feature_level 3: member {member} ({old_release})\n" in output
         for party in "abc":
             signer = consortium.processes[party][0]
-            self.run_step(signer, SIGN, FINGERPRINT=parse_fingerprint(output))
+            sign = f"{SIGN.rstrip()} --ignore-releases"
+            self.run_step(signer, sign, FINGERPRINT=parse_fingerprint(output))
         consortium.wait_for_status("version 2 is pending")
         status = consortium.run_online("b", "status")
         first_epoch = int(re.findall(r"is pending, and starts in epoch (\d+)", status)[0])

@@ -59,6 +59,12 @@ impl NodeConfig {
             path.display(),
             config.voters.len()
         );
+        anyhow::ensure!(
+            config.listen != config.http_listen,
+            "invalid {}: listen and http_listen are both {}",
+            path.display(),
+            config.listen
+        );
         let mut addresses = config.voters.values().chain(Some(&config.address));
         if let Some(address) = addresses.find(|address| !is_network_address(address)) {
             anyhow::bail!("invalid {}: the address {address:?} is not host:port", path.display());
@@ -75,6 +81,7 @@ impl NodeConfig {
             name: self.name.clone(),
             address: self.address.clone(),
             voters: self.voters.clone(),
+            voter_lookup: None,
             timeouts: Timeouts { election, ..Timeouts::default() },
         }
     }

@@ -20,6 +20,7 @@ mod stages;
 mod store;
 mod task_monitor;
 mod ticks;
+mod voter_lookup;
 mod waiting;
 
 pub use config::NodeConfig;

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
+use sodalis_consensus::ReplicaConfig;
 use sodalis_host::{ReloadSignal, get_compute_thread_count, wait_for_termination};
-use sodalis_ledger::{FOUNDING_MARKER_FILE, Participant};
+use sodalis_ledger::{FOUNDING_MARKER_FILE, Participant, replace_refused_history};
 use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
 use sodalis_protocol::Party;
 
-use crate::{Node, NodeConfig, NodeParameters};
+use crate::{Node, NodeConfig, NodeParameters, voter_lookup};
 
 /// Each receives about 2 GB a second.
 const MAX_BULK_THREAD_COUNT: usize = 4;
@@ -23,6 +24,8 @@ const MAX_PREFAULTED_HEAP_MIB: usize = 4096;
 pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::Result<()> {
     let reload_signal = ReloadSignal::install_handler()?;
     let party = Party::Group(config.group);
+    replace_refused_history(&config.consortium, &config.key_directory, &config.data_directory)
+        .await?;
     let participant = Participant::open_for_party(
         &party,
         &config.consortium,
@@ -44,13 +47,17 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
         client: participant.create_client(),
         keyring: participant.watch_keyring(),
         consortium: participant.get_history(),
-        replica: config.create_replica_config(),
+        replica: ReplicaConfig {
+            voter_lookup: Some(voter_lookup::create_lookup(&participant, config.group)),
+            ..config.create_replica_config()
+        },
         retention: config.retention.get_duration(),
     };
     let (mut router, mut registry) = (Router::new(party), Registry::with_prefix("sodalis"));
     participant.register_metrics(&mut registry);
     participant.add_routes(&mut router);
     let node = Arc::new(Node::start_services(parameters, &mut router, &mut registry).await?);
+    voter_lookup::add_route(&mut router, &node);
     participant.transport.add_trust_source(node.watch_retiring_trust());
     node.get_ledger().set_size_limit(config.max_result_bytes, std::time::Duration::ZERO);
     node.get_ledger().register_metrics(&mut registry);

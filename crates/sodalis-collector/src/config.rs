@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_flow::ExporterSettings;
-use sodalis_protocol::is_network_address;
+use sodalis_protocol::{Party, is_network_address};
 
 use crate::LinkSettings;
 use crate::link_rate::MAX_LINK_MBIT_PER_SECOND;
@@ -48,6 +48,16 @@ impl CollectorConfig {
         let paths = [&mut config.consortium, &mut config.key_directory, &mut config.data_directory];
         sodalis_host::resolve_paths(path, paths);
         Ok(config)
+    }
+
+    /// Fails unless `party`, which owns the certificate, is a member.
+    pub fn check_party(&self, party: &Party) -> anyhow::Result<()> {
+        ensure!(
+            matches!(party, Party::Member(_)),
+            "the certificate in {} belongs to {party}, expected a member",
+            self.key_directory.display()
+        );
+        Ok(())
     }
 
     fn validate_fields(&self) -> anyhow::Result<()> {
@@ -111,6 +121,12 @@ impl CollectorSettings {
             (1..=1023).contains(&self.receive_buffer_mib),
             "collector.receive_buffer_mib = {} must be 1 to 1023",
             self.receive_buffer_mib
+        );
+        let receives_loopback =
+            |listen: &SocketAddr| listen.ip().is_loopback() || listen.ip().is_unspecified();
+        ensure!(
+            !self.exporters.is_empty() || self.listen.iter().any(receives_loopback),
+            "collector.exporters is empty, so every router's datagrams would be rejected"
         );
         let mut addresses = BTreeSet::new();
         for ExporterSettings { address, .. } in &self.exporters {

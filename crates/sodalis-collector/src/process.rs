@@ -3,14 +3,13 @@
 use std::convert::Infallible;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use prometheus_client::registry::Registry;
 use sodalis_host::{ReloadSignal, SystemHost, list_changed_keys, log_reload, parse_file};
-use sodalis_ledger::{VersionStore, wait_for_unsupported_version};
+use sodalis_ledger::{VersionStore, follow_certificate, wait_for_unsupported_version};
 use sodalis_net::http::{accept_connections, create_health_router, create_monitoring_router};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Caller, Client, Peer, bind_listener};
-use sodalis_protocol::Party;
 
 use super::{
     ApprovalFollower, Collector, CollectorConfig, CollectorSettings, Uplink,
@@ -40,11 +39,7 @@ pub async fn run_collector(config_path: &Path) -> anyhow::Result<()> {
             )
         })?;
     let Caller { party, name } = transport.get_identity().clone();
-    ensure!(
-        matches!(party, Party::Member(_)),
-        "the certificate in {} belongs to {party}, expected a member",
-        config.key_directory.display()
-    );
+    config.check_party(&party)?;
     let approvals = ApprovalFollower::restrict_transport(
         &transport,
         versions.watch_consortium(),
@@ -88,7 +83,8 @@ pub async fn run_collector(config_path: &Path) -> anyhow::Result<()> {
         never = versions.follow_installed_file(&config.consortium) => match never {},
         never = follow_reloads(reload_signal, config_path, &config, &collector) => match never {},
         never = versions.store_changes() => match never {},
-        never = approvals.follow_files(host, drop) => match never {},
+        never = approvals.follow_files(host.clone(), drop) => match never {},
+        never = follow_certificate(&*host, &config.key_directory, &transport, versions.watch_consortium()) => match never {},
         never = accept_connections(http_listener, monitoring) => match never {},
     }
 }

@@ -1,8 +1,10 @@
 //! The settings of one replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use openraft::SnapshotPolicy;
 use sodalis_base::{Name, Party};
 use sodalis_net::Peer;
@@ -16,7 +18,10 @@ const SNAPSHOT_INTERVAL_ENTRIES: u64 = 500;
 pub const MIN_TOLERANT_VOTER_COUNT: usize = 3;
 const MAX_VOTER_COUNT: usize = 7;
 
-#[derive(Clone, Debug)]
+/// Returns the name and address of each voter that parties outside the group have last seen in it.
+pub type VoterLookup = Arc<dyn Fn() -> BoxFuture<'static, BTreeSet<(Name, String)>> + Send + Sync>;
+
+#[derive(Clone)]
 pub struct ReplicaConfig {
     /// The party that all nodes of the group belong to.
     pub party: Party,
@@ -30,6 +35,8 @@ pub struct ReplicaConfig {
     /// serve to find the group, and take precedence over the addresses in the membership. A voter
     /// that starts with another address for itself replaces that one, until this node restarts.
     pub voters: BTreeMap<Name, String>,
+    /// Keeps former `voters` from starting a second group beside their successors.
+    pub voter_lookup: Option<VoterLookup>,
     pub timeouts: Timeouts,
 }
 
@@ -77,7 +84,12 @@ impl Timeouts {
 
     /// Returns how long a learner may not hear from a leader before it restarts.
     pub(crate) fn get_learner_contact_timeout(&self) -> Duration {
-        self.get_learner_heartbeat_interval() + self.proposal
+        self.get_learner_heartbeat_interval().max(self.get_heartbeat_interval() * 2) + self.proposal
+    }
+
+    /// Returns how long a starting node waits for the entries that it lacks, which may need an election.
+    pub(crate) fn get_missing_entry_timeout(&self) -> Duration {
+        self.proposal.max(self.election * 4)
     }
 
     /// Returns the timeout of a call whose answer waits for one fsync.

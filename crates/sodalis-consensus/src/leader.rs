@@ -17,6 +17,7 @@ use crate::StateMachine;
 use crate::config::{MIN_TOLERANT_VOTER_COUNT, check_voter_count};
 use crate::instance::RaftInstance;
 use crate::messages::{Command, CommandOutcome};
+use crate::network::Network;
 use crate::node::Node;
 use crate::types::{LogId, NodeId, RaftTypes};
 
@@ -92,7 +93,7 @@ pub async fn execute_command<S: StateMachine>(
             Ok(Ok(log_id))
         }
         Command::Join { node_id, address, has_log } => {
-            instance.admit_node(node_id, address, has_log).await
+            instance.admit_node(&node.network, node_id, address, has_log).await
         }
         Command::SetVoters(voters) => {
             let _guard = instance.membership_lock.lock().await;
@@ -158,6 +159,7 @@ impl<S: StateMachine> RaftInstance<S> {
 
     async fn admit_node(
         &self,
+        network: &Network,
         node_id: NodeId,
         address: String,
         has_log: bool,
@@ -166,6 +168,11 @@ impl<S: StateMachine> RaftInstance<S> {
         let membership = self.raft.metrics().borrow_watched().membership_config.clone();
         match membership.get_node(&node_id) {
             Some(known_address) if *known_address == address => Ok(Ok(log_id)),
+            Some(known_address) if network.is_name_in_use(&node_id, known_address).await => {
+                Err(CallError::Invalid(format!(
+                    "another process runs as {node_id} at {known_address}; stop one of the two"
+                )))
+            }
             // Its log may be that of another group with the same names.
             None if has_log => Ok(Err(format!("{node_id} has a log but is not a member"))),
             _ => self.set_node_address(node_id, address).await.map(Ok),

@@ -28,7 +28,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sodalis_base::rpc::{DecodeError, decode_value};
 
-pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts};
+pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts, VoterLookup};
 pub use replica::{ProposeError, Replica};
 pub use state_receiver::StateReceiver;
 pub use status::{GroupNode, ReplicaStatus};

@@ -21,7 +21,7 @@ use sodalis_base::rpc::{Rpc, encode_message};
 use sodalis_net::timeouts::compute_transfer_allowance;
 use sodalis_net::{CallError, Client, Peer};
 
-use crate::messages::{Addressed, InstallSnapshot, RequestVote};
+use crate::messages::{Addressed, InstallSnapshot, LogReport, QueryLog, RequestVote};
 use crate::pacing::{Pacer, Pacing};
 use crate::types::{NodeId, RaftTypes, Snapshot, Vote};
 use crate::{ReplicaConfig, Timeouts};
@@ -67,6 +67,25 @@ impl Network {
             announced_addresses: self.announced_addresses.clone(),
             timeouts: self.config.timeouts,
         }
+    }
+
+    /// Queries the process at exactly `address`, whichever address this node otherwise uses for `node_id`.
+    pub async fn query_process(
+        &self,
+        node_id: &NodeId,
+        address: &str,
+        timeout: Duration,
+    ) -> Option<LogReport> {
+        let peer = Peer { party: self.config.party.clone(), address: address.to_owned() };
+        let request = Addressed { recipient: node_id.clone(), request: QueryLog { voter: None } };
+        self.client.call_rpc(&peer, &request, timeout).await.ok()
+    }
+
+    /// Returns whether a process at `address` works as `node_id`, so that no other may take that name. The
+    /// timeout is shorter than that of a starting node's calls.
+    pub async fn is_name_in_use(&self, node_id: &NodeId, address: &str) -> bool {
+        let report = self.query_process(node_id, address, self.config.timeouts.election / 2).await;
+        report.is_some_and(|report| report.is_caught_up)
     }
 }
 

@@ -16,7 +16,8 @@
 //! So a group of three stops if one voter restarts while another is down, until that one returns.
 //!
 //! If a majority is starting, committed entries may be gone. The node then
-//! votes only in a new [incarnation](crate::incarnation), which tells the state machine so.
+//! votes only in a new [incarnation](crate::incarnation), which tells the state machine so. It first
+//! looks for a leader among the voters that other parties know, because all of its own may be former ones.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -33,7 +34,7 @@ use crate::incarnation::{draw_first_term, get_incarnation};
 use crate::messages::{Command, CommandOutcome};
 use crate::node::Node;
 use crate::storage::{Change, LogStore};
-use crate::survey::{Survey, survey_voters};
+use crate::survey::{Survey, look_up_leader, survey_voters};
 use crate::types::{Entry, LogId, Membership, NodeId, Vote};
 
 /// Recovers the node. Returns the log id that a candidate needs for this node's vote.
@@ -45,12 +46,35 @@ pub async fn recover_node<S: StateMachine>(
     let mut last_warning = Instant::now();
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
+    // A leader whose voters neither the configuration nor the log names.
+    let mut other_leader = None;
+    discard_foreign_log(node, log_store).await?;
     loop {
-        let survey = survey_voters(node, log_store, known_leader.clone()).await;
+        let leader = other_leader.take().or_else(|| known_leader.clone());
+        let survey = survey_voters(node, log_store, leader).await;
         let outcome = match node.is_log_obsolete.send_replace(false) {
             true => Some(Err("the group has lost entries that this node has applied".to_owned())),
-            false => join_leader(node, log_store, &survey).await,
+            false => match join_leader(node, log_store, &survey).await {
+                Err(error @ CallError::Invalid(_)) => {
+                    tracing::error!(%error, "the leader refused this node");
+                    tokio::time::sleep(timeouts.proposal).await;
+                    continue;
+                }
+                result => result.ok(),
+            },
         };
+        let starts_group = survey.is_new_group(&node.config.voters)
+            || survey.is_complete() && survey.is_majority_starting();
+        if starts_group
+            && survey.find_leader().is_none()
+            && outcome.is_none()
+            && let Some((leader, address)) = look_up_leader(node).await
+        {
+            tracing::warn!("the group already runs, with the leader {leader} at {address}");
+            other_leader = Some((leader, address));
+            tokio::time::sleep(timeouts.election).await;
+            continue;
+        }
         let point = match outcome {
             Some(Ok(log_id)) => Some(RecoveryPoint::from_committed_entry(log_id)),
             Some(Err(reason)) => {
@@ -93,6 +117,24 @@ pub async fn recover_node<S: StateMachine>(
     }
 }
 
+/// Discards a log whose members include neither this node nor a configured voter. It is another group's, and
+/// its voters would never answer.
+async fn discard_foreign_log<S: StateMachine>(
+    node: &Node<S>,
+    log_store: &LogStore,
+) -> io::Result<()> {
+    let (log, config) = (log_store.summarize_log(), &node.config);
+    let is_known = |name: &Name| *name == config.name || config.voters.contains_key(name);
+    if log.last_log_id.is_some() && !log.membership.nodes().any(|(id, _)| is_known(&id.0)) {
+        tracing::warn!(
+            "discarding the Raft log, which has neither this node nor a configured voter"
+        );
+        log_store.write_change(Change::Clear).await?;
+        node.applied.forget_entries();
+    }
+    Ok(())
+}
+
 struct RecoveryPoint {
     /// The term and the candidate of the vote.
     leader_id: LeaderId<u64, NodeId>,
@@ -121,13 +163,14 @@ impl RecoveryPoint {
     }
 }
 
-/// Asks the leader to commit a new entry. Returns `None` if it does not.
+/// Asks the leader to commit a new entry. Fails with [`CallError::Invalid`] if it refuses this node for now.
 async fn join_leader<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
     survey: &Survey,
-) -> Option<CommandOutcome> {
-    let (leader, address) = survey.find_leader()?;
+) -> Result<CommandOutcome, CallError> {
+    let (leader, address) =
+        survey.find_leader().ok_or_else(|| CallError::from_unavailability("no leader is known"))?;
     let last_log_id = log_store.summarize_log().last_log_id;
     let command = Command::Join {
         node_id: survey.own_id.clone(),
@@ -139,12 +182,8 @@ async fn join_leader<S: StateMachine>(
     let has_fallback = survey.is_complete() && survey.find_candidate_log_id().is_some();
     let timeout = if has_fallback { timeouts.election } else { timeouts.proposal };
     let response = node.network.create_client(leader, address).call_node(command, timeout).await;
-    if let Err(error @ CallError::Invalid(_)) = &response {
-        tracing::error!(%error, "the leader refused this node");
-        tokio::time::sleep(timeouts.proposal).await;
-    }
     // The entry is newer than the call, so only a log that the group has lost can reach its id.
-    Some(response.ok()?.and_then(|log_id| match last_log_id.is_some_and(|last| last >= log_id) {
+    Ok(response?.and_then(|log_id| match last_log_id.is_some_and(|last| last >= log_id) {
         true => Err(format!("the leader's new entry {log_id} does not follow this node's log")),
         false => Ok(log_id),
     }))

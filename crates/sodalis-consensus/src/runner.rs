@@ -18,6 +18,7 @@ use crate::node::Node;
 use crate::recovery::recover_node;
 use crate::storage::{LogStore, StateStore};
 use crate::succession::list_followers;
+use crate::survey::survey_voters;
 use crate::types::{LogId, Membership, NodeId, Raft, RaftTypes, SeededRuntime};
 use crate::{GroupNode, ReplicaStatus, StateMachine};
 
@@ -36,6 +37,8 @@ enum InstanceError {
     Refused(String),
     #[error("the leader's log contradicts the committed entries")]
     ObsoleteLog,
+    #[error("the group has removed this node, or given its name to another process")]
+    Replaced,
 }
 
 /// Runs one instance after another until shutdown. Each failure is handled like a process restart.
@@ -101,8 +104,12 @@ async fn run_instance<S: StateMachine>(
     };
     let log_check = async {
         // The sender is in `node`, so the channel stays open.
-        let _ = node.is_log_obsolete.subscribe().wait_for(|&is_obsolete| is_obsolete).await;
-        Err::<(), _>(InstanceError::ObsoleteLog)
+        let mut obsolescence = node.is_log_obsolete.subscribe();
+        tokio::select! {
+            biased;
+            _ = obsolescence.wait_for(|&is_obsolete| is_obsolete) => Err::<(), _>(InstanceError::ObsoleteLog),
+            () = instance.wait_for_replacement(node, log_store) => Err(InstanceError::Replaced),
+        }
     };
     let (never, ..) =
         tokio::try_join!(instance.monitor_raft(node), voter_tasks, batches, log_check)?;
@@ -116,7 +123,7 @@ impl<S: StateMachine> RaftInstance<S> {
         let recovered = metrics
             .wait_until(|metrics| self.check_candidate_log(metrics.last_log.as_ref()).is_ok());
         if !matches!(
-            tokio::time::timeout(node.config.timeouts.proposal, recovered).await,
+            tokio::time::timeout(node.config.timeouts.get_missing_entry_timeout(), recovered).await,
             Ok(Ok(_))
         ) {
             return Err(InstanceError::MissingEntry(self.min_candidate_log_id.clone()));
@@ -156,6 +163,20 @@ impl<S: StateMachine> RaftInstance<S> {
                 // It fails only if Raft has stopped, which `monitor_raft` reports.
                 let _ = self.raft.trigger().elect(true).await;
                 let _ = metrics.clone().wait_until(|now| now.last_leader_contact != contact).await;
+            }
+        }
+    }
+
+    /// Returns once a leader's membership lacks this process, which then gets no entry that would say so.
+    /// Silence alone must not restart a voter, because it would then count as having lost its disk.
+    async fn wait_for_replacement(&self, node: &Node<S>, log_store: &LogStore) {
+        let contact_timeout = node.config.timeouts.get_learner_contact_timeout();
+        loop {
+            sleep(contact_timeout / 2).await;
+            if !self.has_leader_contact(contact_timeout)
+                && survey_voters(node, log_store, None).await.is_replaced(&node.config.address)
+            {
+                return;
             }
         }
     }

@@ -126,9 +126,14 @@ async fn query_log<S: StateMachine>(
     QueryLog { voter }: QueryLog,
 ) -> Result<LogReport, CallError> {
     if let Some((node_id, address)) = voter
-        && node.config.voters.contains_key(&node_id.0)
+        && let Some(configured_address) = node.config.voters.get(&node_id.0)
     {
-        node.network.announced_addresses.lock().insert(node_id, address);
+        let announced_address = node.network.announced_addresses.lock().get(&node_id).cloned();
+        let known_address = announced_address.as_ref().unwrap_or(configured_address);
+        if *known_address == address || !node.network.is_name_in_use(&node_id, known_address).await
+        {
+            node.network.announced_addresses.lock().insert(node_id, address);
+        }
     }
     let log_store = node.log_store.lock().clone();
     let log_store =

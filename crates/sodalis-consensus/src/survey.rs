@@ -36,6 +36,16 @@ impl Survey {
         Some((node_id, report.log.membership.get_node(node_id)?))
     }
 
+    /// Returns whether a leader with a later log has no member with this node's name and `own_address`.
+    pub fn is_replaced(&self, own_address: &str) -> bool {
+        let own_log = &self.reports[&self.own_id].log;
+        self.reports.values().any(|LogReport { is_leader, log, .. }| {
+            *is_leader
+                && log.last_log_id > own_log.last_log_id
+                && log.membership.get_node(&self.own_id).is_none_or(|it| it != own_address)
+        })
+    }
+
     /// Returns the voters, and the holder of the highest vote, which may still lead after it has
     /// been made a learner.
     fn list_required_nodes(&self) -> impl Iterator<Item = (&NodeId, &String)> {
@@ -118,4 +128,17 @@ pub async fn survey_voters<S: StateMachine>(
         }
         survey.reports.extend(join_all(queries).await.into_iter().flatten());
     }
+}
+
+/// Returns a leader with a majority among the voters that [`ReplicaConfig::voter_lookup`] names.
+///
+/// [`ReplicaConfig::voter_lookup`]: crate::ReplicaConfig::voter_lookup
+pub async fn look_up_leader<S: StateMachine>(node: &Node<S>) -> Option<(NodeId, String)> {
+    let voters = node.config.voter_lookup.as_ref()?().await;
+    let queries = voters.into_iter().map(|(name, address)| async move {
+        let (node_id, timeout) = (NodeId(name), node.config.timeouts.get_write_timeout());
+        let report = node.network.query_process(&node_id, &address, timeout).await?;
+        (report.is_leader && report.has_leader).then_some((node_id, address))
+    });
+    join_all(queries).await.into_iter().flatten().next()
 }

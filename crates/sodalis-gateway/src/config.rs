@@ -139,19 +139,6 @@ impl GatewayConfig {
         Ok(())
     }
 
-    /// Fails if the file of an output cannot be created.
-    pub fn check_output_paths(&self) -> anyhow::Result<()> {
-        for path in self.blocklist.outputs.iter().map(|output| &output.path) {
-            let name = path.display();
-            ensure!(!path.is_dir(), "the blocklist output {name} is a directory");
-            ensure!(
-                std::path::absolute(path)?.parent().is_some_and(Path::is_dir),
-                "the directory of the blocklist output {name} does not exist"
-            );
-        }
-        Ok(())
-    }
-
     /// Returns the path of the API token, unless the API needs none.
     pub fn find_token_path(&self) -> Option<PathBuf> {
         let get_default_path = || self.data_directory.join(DEFAULT_TOKEN_FILE);

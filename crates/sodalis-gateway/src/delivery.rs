@@ -103,9 +103,7 @@ impl Gateway {
     }
 
     pub(super) fn start_upload(&self, epoch: Epoch) -> (UploadSender, ReceiptStream) {
-        let mut uploader = self.uploader.clone();
-        uploader.consortium = self.get_consortium();
-        let (sender, receipts) = uploader.start_upload(epoch);
+        let (sender, receipts) = self.get_uploader().start_upload(epoch);
         (sender, receipts.fuse().boxed())
     }
 

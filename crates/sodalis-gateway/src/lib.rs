@@ -11,6 +11,7 @@ pub mod blocklist;
 mod clock;
 mod collector_list;
 mod config;
+mod config_check;
 mod count_baselines;
 mod deadline;
 mod delivery;
@@ -93,6 +94,7 @@ pub struct Gateway {
     has_ledger_confirmed_time: Mutex<bool>,
     ledger: Ledger,
     outbox: Outbox,
+    /// Its history is that of the start, so whatever depends on an epoch needs [`Self::get_uploader`].
     uploader: Uploader,
     metrics: Metrics,
     /// The live nodes of all groups.
@@ -240,6 +242,13 @@ impl Gateway {
 
     fn get_consortium(&self) -> Arc<Consortium> {
         self.consortium.borrow().clone()
+    }
+
+    /// Returns the uploader, with the current history.
+    fn get_uploader(&self) -> Uploader {
+        let mut uploader = self.uploader.clone();
+        uploader.consortium = self.get_consortium();
+        uploader
     }
 
     fn get_time(&self) -> jiff::Timestamp {

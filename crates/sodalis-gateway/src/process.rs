@@ -13,7 +13,7 @@ use sodalis_host::{
     wait_for_termination,
 };
 use sodalis_intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_ledger::{Participant, poll_versions};
+use sodalis_ledger::{Participant, poll_versions, replace_refused_history};
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
@@ -30,6 +30,8 @@ use super::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, Report
 pub const RESTART_EXIT_STATUS: u8 = 75;
 /// How long a start waits for the groups to serve a version that allows the settings.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The hung disk of one output must not prevent a start.
+const OUTPUT_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[async_trait::async_trait]
 impl ReportSource for Intake {
@@ -54,6 +56,8 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     let config = GatewayConfig::read_file(config_path)?;
     start_compute_threads(config.compute_niceness).context("cannot apply compute_niceness")?;
     let party = Party::Member(config.member.clone());
+    replace_refused_history(&config.consortium, &config.key_directory, &config.data_directory)
+        .await?;
     let participant = Participant::open_for_party(
         &party,
         &config.consortium,
@@ -63,7 +67,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     )?;
     raise_descriptor_limit()?;
     fetch_required_versions(&config, &participant).await;
-    log_missed_deadlines(&config, &participant.watch_consortium().borrow())?;
+    check_config(&config, &participant).await?;
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
     let collector_listener = match config.collector_listen {
         Some(address) => Some(bind_listener("collector_listen", address).await?),
@@ -223,6 +227,16 @@ async fn fetch_required_versions(config: &GatewayConfig, participant: &Participa
         never = poll_versions(&client, &history, sodalis_host::get_unix_millis) => match never {},
         _ = tokio::time::timeout(VERSION_TIMEOUT, changes.wait_for(is_allowed)) => {}
     }
+}
+
+async fn check_config(config: &GatewayConfig, participant: &Participant) -> anyhow::Result<()> {
+    let history = participant.watch_consortium().borrow().clone();
+    // The parts of the gateway log its warnings.
+    config.check_settings(&history, history.get_epoch_at(sodalis_host::get_unix_millis()))?;
+    log_missed_deadlines(config, &history)?;
+    let config = config.clone();
+    let check = participant.host.run_blocking(move || config.check_output_paths());
+    tokio::time::timeout(OUTPUT_CHECK_TIMEOUT, check).await.unwrap_or(Ok(()))
 }
 
 fn log_missed_deadlines(config: &GatewayConfig, consortium: &Consortium) -> anyhow::Result<()> {

@@ -73,13 +73,13 @@ impl PartSink for BuildSink {
 impl Gateway {
     /// Takes a few milliseconds on the calling thread, because the compute threads may all be busy.
     pub(super) fn prepare_upload(&self, epoch: Epoch) -> PreparedUpload {
-        let primaries = self.uploader.get_primaries(epoch);
+        let primaries = self.get_uploader().get_primaries(epoch);
         let builder =
             SubmissionBuilder::new(self.get_consortium(), self.member.clone(), epoch, primaries);
         let configuration = builder.consortium.get_configuration(epoch);
         let offset = Duration::from_millis(self.settings.get_offset_millis(&configuration.timing));
         let node_rate = self.settings.node_mbit_per_second.unwrap_or(DEFAULT_NODE_MBIT_PER_SECOND);
-        let node_count = self.uploader.count_primary_nodes(epoch);
+        let node_count = self.get_uploader().count_primary_nodes(epoch);
         let schedule =
             UploadSchedule::new(configuration, offset, self.settings.upload_mbit_per_second)
                 .stagger_slots(configuration, &self.member, node_count, node_rate)
@@ -122,7 +122,7 @@ impl Gateway {
         let builder = &prepared.builder;
         if builder.epoch != epoch
             || builder.consortium.get_configuration_hash(epoch) != hash
-            || builder.primaries != self.uploader.get_primaries(epoch)
+            || builder.primaries != self.get_uploader().get_primaries(epoch)
         {
             prepared = self.prepare_upload(epoch);
         }

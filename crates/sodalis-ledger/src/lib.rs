@@ -7,7 +7,9 @@
 mod backfill;
 mod bodies;
 mod body_fetcher;
+mod certificate;
 mod compression;
+mod directory_owner;
 mod download;
 mod entries;
 mod error;
@@ -28,6 +30,7 @@ mod versions;
 
 pub use bodies::BodyId;
 pub use body_fetcher::verify_body;
+pub use certificate::follow_certificate;
 pub use compression::{compress_body, decompress_body};
 pub use download::{DownloadError, Omissions};
 pub use error::LedgerError;
@@ -35,10 +38,11 @@ pub use keyring::{FOUNDING_MARKER_FILE, read_keyring};
 pub use ledger::Ledger;
 pub use node_directory::register_group_nodes;
 pub use participant::Participant;
-pub use releases::wait_for_unsupported_version;
+pub use releases::{check_release, wait_for_unsupported_version};
 pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
 pub use size_limit::{RetentionStatus, SizeLimit};
 pub use versions::{
-    STORED_CONSORTIUM_FILE, SharedHistory, VersionStore, extend_history, poll_versions,
+    STORED_CONSORTIUM_FILE, SharedHistory, VersionStore, extend_history, fetch_recorded_versions,
+    poll_versions, read_history, replace_refused_history,
 };

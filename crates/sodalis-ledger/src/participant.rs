@@ -15,9 +15,10 @@ use sodalis_protocol::release::UnsupportedVersion;
 use sodalis_protocol::{Consortium, Keyring, Party};
 use tokio::sync::watch;
 
+use crate::directory_owner::{check_directory_owner, record_directory_owner};
 use crate::releases::{self, check_release, wait_for_unsupported_version};
 use crate::versions::VersionStore;
-use crate::{SharedHistory, read_keyring};
+use crate::{SharedHistory, follow_certificate, read_history, read_keyring};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the other groups have to serve the version with a node's own authority.
@@ -49,6 +50,7 @@ impl Participant {
         let keyring = watch::Sender::new(read_keyring(key_directory)?);
         let host = SystemHost::open_directory(data_directory)?;
         let _directory_lock = sodalis_host::lock_directory(data_directory)?;
+        check_directory_owner(data_directory, party)?;
         let versions = VersionStore::open_on_host(host.clone(), installed).with_context(|| {
             format!("cannot use {} with {}", consortium_path.display(), data_directory.display())
         })?;
@@ -71,6 +73,7 @@ impl Participant {
         };
         transport.check_party(party)?;
         check_release(&versions.watch_consortium(), &transport)?;
+        record_directory_owner(&*host.get_disk(), party);
         if let Party::Group(group) = *party {
             let (history, keyring) = (versions.watch_consortium(), keyring.subscribe());
             // The group's predecessor or successor must not act as one of this operator's nodes.
@@ -90,6 +93,21 @@ impl Participant {
             key_directory,
             _directory_lock,
         })
+    }
+
+    /// Fails if a process of `party` could not start with these files. Changes none of them.
+    pub fn check_files(
+        party: &Party,
+        consortium_path: &Path,
+        key_directory: &Path,
+        data_directory: &Path,
+    ) -> anyhow::Result<()> {
+        check_directory_owner(data_directory, party)?;
+        let history = watch::channel(Arc::new(read_history(consortium_path, data_directory)?)).1;
+        let transport = TlsTransport::open_with_keys(key_directory, history.clone(), None)?;
+        transport.check_party(party)?;
+        read_keyring(key_directory)?;
+        Ok(check_release(&history, &transport)?)
     }
 
     /// Fails unless a version confirms the certificate within `AUTHORITY_TIMEOUT`. A node with an
@@ -151,39 +169,13 @@ impl Participant {
     /// Takes up new signing keys and certificates, and new configuration versions from the file and the groups.
     pub async fn follow_changes(&self) -> Infallible {
         let (client, host) = (self.create_client(), &*self.host);
-        let certificate_path = self.key_directory.join(Credentials::CERTIFICATE_FILE);
-        let [key_paths, certificate_paths] = [[&*self.key_directory], [&*certificate_path]];
+        let key_paths = [&*self.key_directory];
         tokio::select! {
             never = self.versions.follow_groups(&client) => never,
             never = self.versions.follow_installed_file(&self.consortium_path) => never,
             never = watch_files(host, &key_paths, || self.reload_keyring()) => never,
-            never = watch_files(host, &certificate_paths, || self.renew_certificate()) => never,
+            never = follow_certificate(host, &self.key_directory, &self.transport, self.watch_consortium()) => never,
         }
-    }
-
-    /// A group of three voters could not restart one for a renewal while another is down. Fails unless the
-    /// version in effect has one of the certificate's authorities, because members may lack a pending one.
-    async fn renew_certificate(&self) -> anyhow::Result<()> {
-        let key_directory = self.key_directory.clone();
-        let credentials =
-            self.host.run_blocking(move || Credentials::load_directory(&key_directory)).await?;
-        let history = self.watch_consortium().borrow().clone();
-        let epoch = history.get_epoch_at(self.transport.get_clock().get_unix_millis());
-        let version = history.get_configuration(epoch);
-        let party = &self.transport.get_identity().party;
-        let trust =
-            TrustStore::new(version.get_authorities(party).iter().map(|pem| (party.clone(), pem)))?;
-        let is_new =
-            (self.transport.renew_credentials(&credentials, &trust)).with_context(|| {
-                format!(
-                    "cannot use the new certificate yet: version {} is in effect",
-                    version.version
-                )
-            })?;
-        if is_new {
-            tracing::info!("using the renewed certificate");
-        }
-        Ok(())
     }
 
     async fn reload_keyring(&self) -> anyhow::Result<()> {

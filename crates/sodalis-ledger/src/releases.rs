@@ -27,7 +27,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Fails if this release cannot follow the version that is in effect by the clock of `transport`.
-pub(crate) fn check_release(
+pub fn check_release(
     history: &watch::Receiver<Arc<Consortium>>,
     transport: &TlsTransport,
 ) -> Result<(), UnsupportedVersion> {

@@ -4,6 +4,7 @@
 //! includes that entry, so a process can also take it from any peer or file, ahead of its ledger or
 //! after every ledger has deleted the entry.
 
+mod refused;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_host::{Disk, Host, ignore_not_found, parse_file, watch_files, write_durably};
@@ -22,8 +24,8 @@ use sodalis_protocol::config::ConfigurationError;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-pub(crate) use self::service::fetch_recorded_versions;
-pub use self::service::poll_versions;
+pub use self::refused::replace_refused_history;
+pub use self::service::{fetch_recorded_versions, poll_versions};
 
 /// The history in a data directory.
 pub const STORED_CONSORTIUM_FILE: &str = "consortium.toml";
@@ -53,6 +55,17 @@ pub fn extend_history(
         is_longer
     });
     Ok(())
+}
+
+/// Returns the history in `data_directory`, with the recorded versions of the one at `installed_path`.
+pub fn read_history(installed_path: &Path, data_directory: &Path) -> anyhow::Result<Consortium> {
+    let installed = parse_file(installed_path, str::parse)?;
+    let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
+    if !stored_path.exists() {
+        return Ok(installed);
+    }
+    let stored: Consortium = parse_file(&stored_path, str::parse)?;
+    stored.merge_file(&installed).with_context(|| stored_path.display().to_string())
 }
 
 /// Keeps a [`SharedHistory`] level with the groups, and in [`STORED_CONSORTIUM_FILE`].

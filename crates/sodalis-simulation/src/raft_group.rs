@@ -173,6 +173,7 @@ pub fn create_replica_config(machine: &Machine, voters: BTreeMap<Name, String>) 
         name,
         address: machine.address.clone(),
         voters,
+        voter_lookup: None,
         timeouts: Timeouts::default(),
     }
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use rayon::prelude::*;
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::GroupId::{A, B, C, D};
-use sodalis_protocol::member_api::{GetGroupStatus, Submit};
+use sodalis_protocol::member_api::{GetGroupStatus, Submit, UploadShards};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::SubmissionHeader;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
 use sodalis_simulation::cluster::{Cluster, ClusterShape, create_consortium};
-use sodalis_simulation::world::run_simulation;
+use sodalis_simulation::world::{TRAFFIC_PERIOD, run_simulation};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 
@@ -60,6 +61,32 @@ fn added_group_replaces_a_group_that_fails_in_its_first_epoch() {
         cluster.sleep_until_offset(200).await;
         assert_whole_ledger(cluster, D).await;
         stop_group(cluster, B);
+    });
+}
+
+#[test]
+fn added_group_as_a_primary_enlarges_no_upload() {
+    check_every_epoch(GroupSet::THREE, async |cluster| {
+        let measure_uploads = async |cluster: &Cluster| {
+            cluster.wait_for_result(cluster.get_current_epoch() + 2).await;
+            let period_index =
+                cluster.world.get_elapsed_time().as_secs() / TRAFFIC_PERIOD.as_secs() - 1;
+            let traffic = cluster.world.get_traffic().into_iter().filter(|((index, party), _)| {
+                *index == period_index && matches!(party, Party::Member(_))
+            });
+            Vec::from_iter(
+                traffic.filter_map(|(_, it)| Some(it.get(UploadShards::METHOD)?.byte_count)),
+            )
+        };
+        let first_epoch = cluster.record_group_change(Some(D), false, [A, B, C]).await;
+        cluster.start_new_operator(D);
+        cluster.wait_for_result(first_epoch).await;
+        let before = measure_uploads(cluster).await;
+        stop_group(cluster, A);
+        let after = measure_uploads(cluster).await;
+        assert!(!before.is_empty() && before.len() == after.len());
+        let is_equal = before.iter().zip(&after).all(|(before, after)| *after < before * 11 / 10);
+        assert!(is_equal, "bytes of each upload: {before:?}, then {after:?}");
     });
 }
 

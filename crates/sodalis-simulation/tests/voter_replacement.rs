@@ -1,11 +1,13 @@
-//! A stopped group resumes with an empty node under its missing voter's name.
+//! Voters are replaced, and the replaced ones return.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use sodalis_consensus::{Replica, ReplicaConfig};
-use sodalis_protocol::Name;
+use sodalis_protocol::{GroupId, Name, Party};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::raft_group::{History, RaftGroup, create_replica_config};
 use sodalis_simulation::world::{Machine, World, run_simulation};
@@ -15,23 +17,63 @@ const NEW_MACHINE: &str = "new";
 
 /// Starts an empty node with the third voter's name on another machine.
 fn start_replacement(group: &RaftGroup, voters: BTreeMap<Name, String>) -> Arc<Machine> {
-    let (lost, machine_name) = (group.machines[2].identity.clone(), NEW_MACHINE.parse().unwrap());
-    let replacement = group.world.add_machine(lost.party, machine_name, move |process| {
-        let config = create_replica_config(&process.machine, voters.clone());
-        let config = ReplicaConfig { name: lost.name.clone(), ..config };
+    let name = group.machines[2].identity.name.clone();
+    start_node(&group.world, NEW_MACHINE, voters, move |config| config.name = name.clone())
+}
+
+/// Starts a node on a new machine, which is ready while its replica is caught up.
+fn start_node(
+    world: &World,
+    machine_name: &str,
+    voters: BTreeMap<Name, String>,
+    change_config: impl Fn(&mut ReplicaConfig) + Send + Sync + 'static,
+) -> Arc<Machine> {
+    let party = Party::Group(GroupId::A);
+    let machine = world.add_machine(party, machine_name.parse().unwrap(), move |process| {
+        let mut config = create_replica_config(&process.machine, voters.clone());
+        change_config(&mut config);
         async move {
             let (client, mut router) = (process.create_client(), process.create_router());
             let state = History::default();
             let replica = Replica::start_raft(process.clone(), client, &mut router, config, state);
             process.serve_requests(router);
             let replica = replica.unwrap();
-            replica.watch_status().wait_for(|status| status.is_caught_up).await.unwrap();
-            process.set_ready(true);
-            process.exited.cancelled().await;
+            let mut status = replica.watch_status();
+            while status.changed().await.is_ok() {
+                process.set_ready(status.borrow().is_caught_up);
+            }
         }
     });
-    replacement.start_process();
-    replacement
+    machine.start_process();
+    machine
+}
+
+fn map_addresses(names: &[&str]) -> BTreeMap<Name, String> {
+    World::map_addresses(&Vec::from_iter(names.iter().map(|name| name.parse::<Name>().unwrap())))
+}
+
+fn check_seeds(test: impl AsyncFn(World)) {
+    for seed in 0..6 {
+        assert_eq!(run_simulation(seed, &test).violations, [""; 0], "seed={seed}");
+    }
+}
+
+async fn wait_until_ready(world: &World, machines: &[Arc<Machine>], timeout_seconds: u64) {
+    let are_ready = || machines.iter().all(|machine| machine.is_ready());
+    let duration = world.wait_until(Duration::from_secs(timeout_seconds), are_ready).await;
+    assert!(duration.is_some(), "a node has not caught up");
+}
+
+/// Returns a group whose third voter is down, and that voter's running successor.
+async fn replace_lost_voter(world: &World) -> (RaftGroup, Arc<Machine>) {
+    let group = RaftGroup::new(world, 3, 0);
+    group.check_recovery().await;
+    group.machines[2].cut_power();
+    let mut voters = map_addresses(&["n000", "n001"]);
+    voters.insert("n002".parse().unwrap(), World::get_address(&NEW_MACHINE.parse().unwrap()));
+    let successor = start_replacement(&group, voters);
+    wait_until_ready(world, std::slice::from_ref(&successor), 10).await;
+    (group, successor)
 }
 
 #[test]
@@ -82,4 +124,96 @@ fn former_voter_joins_again_at_a_new_address() {
         });
         assert_eq!(report.violations, [""; 0], "seed={seed}");
     }
+}
+
+#[test]
+fn returning_voter_gets_its_name_only_once_its_successor_has_ended() {
+    check_seeds(async |world| {
+        let (group, successor) = replace_lost_voter(&world).await;
+        let lost = &group.machines[2];
+        lost.start_process();
+        let is_displaced = || lost.is_ready() || !successor.is_ready();
+        assert_eq!(world.wait_until(Duration::from_secs(30), is_displaced).await, None);
+        // The majority now needs the successor.
+        group.machines[1].cut_power();
+        assert!(group.propose_record(0).await);
+        group.machines[1].start_process();
+        wait_until_ready(&world, &group.machines[..2], 10).await;
+
+        successor.cut_power();
+        group.check_recovery().await;
+    });
+}
+
+#[test]
+fn voter_whose_name_was_taken_during_a_pause_stops_being_ready() {
+    check_seeds(async |world| {
+        let (group, successor) = replace_lost_voter(&world).await;
+        group.machines[2].start_process();
+        Fault::Pause.inject_into(&successor, Duration::from_secs(15)).await;
+        assert!(group.machines[2].is_ready());
+        sleep(Duration::from_secs(12)).await;
+        let is_contested = || successor.is_ready() || !group.machines[2].is_ready();
+        assert_eq!(world.wait_until(Duration::from_secs(30), is_contested).await, None);
+        group.check_recovery().await;
+    });
+}
+
+#[test]
+fn former_voters_join_their_successors_instead_of_starting_a_second_group() {
+    for has_old_disks in [false, true] {
+        check_seeds(async |world| {
+            let group = RaftGroup::new(&world, 3, 0);
+            let former_names = ["former1", "former2", "former3"];
+            let former_voters = former_names.map(|name| {
+                start_node(&world, name, map_addresses(&former_names), |config| {
+                    let voters = map_addresses(&["n000", "n001", "n002"]);
+                    let look_up_voters =
+                        move || ready(voters.clone().into_iter().collect()).boxed();
+                    config.voter_lookup = Some(Arc::new(look_up_voters));
+                })
+            });
+            if has_old_disks {
+                wait_until_ready(&world, &former_voters, 30).await;
+            }
+            former_voters.iter().for_each(|machine| machine.cut_power());
+            group.check_recovery().await;
+
+            former_voters.iter().for_each(Machine::start_process);
+            wait_until_ready(&world, &former_voters, 30).await;
+            assert!(group.propose_record(0).await);
+            assert_eq!(group.get_replica(0).unwrap().get_status().members.len(), 6);
+        });
+    }
+}
+
+#[test]
+fn voters_discard_the_logs_of_another_group() {
+    check_seeds(async |world| {
+        let group = RaftGroup::new(&world, 3, 0);
+        group.check_recovery().await;
+        let names = ["other1", "other2", "other3"];
+        let voters = names.map(|name| start_node(&world, name, map_addresses(&names), |_| {}));
+        for (machine, predecessor) in voters.iter().zip(&group.machines) {
+            [machine, predecessor].iter().for_each(|it| it.cut_power());
+            *machine.file_system.lock() = predecessor.file_system.lock().take_backup();
+            machine.start_process();
+        }
+        wait_until_ready(&world, &voters, 10).await;
+    });
+}
+
+#[test]
+fn learner_stays_ready_with_the_longest_election_timeout() {
+    check_seeds(async |world| {
+        let names = ["voter1", "voter2", "voter3", "learner"];
+        let machines = names.map(|name| {
+            let set_timeout =
+                |it: &mut ReplicaConfig| it.timeouts.election = Duration::from_secs(60);
+            start_node(&world, name, map_addresses(&names[..3]), set_timeout)
+        });
+        wait_until_ready(&world, &machines, 600).await;
+        let is_restarted = || !machines[3].is_ready();
+        assert_eq!(world.wait_until(Duration::from_secs(120), is_restarted).await, None);
+    });
 }

@@ -1,7 +1,7 @@
 //! Who may call the API.
 
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 use std::task::Poll;
@@ -72,11 +72,30 @@ impl ApiTokens {
         };
         let full = load_token(config.api_token_file.as_deref(), DEFAULT_TOKEN_FILE)?;
         let read_only = load_token(config.api_read_token_file.as_deref(), DEFAULT_READ_TOKEN_FILE)?;
+        Self::new(full, read_only).map(Some)
+    }
+
+    /// Fails if [`Self::load_or_create`] would refuse the existing files. Creates none.
+    pub fn check_files(config: &GatewayConfig) -> anyhow::Result<()> {
+        if config.allow_unauthenticated_api {
+            return Ok(());
+        }
+        let read_token = |configured_path: &Option<PathBuf>, default_file| {
+            let default_path = Some(config.data_directory.join(default_file));
+            let path = configured_path.clone().or_else(|| default_path.filter(|it| it.exists()));
+            path.as_deref().map(ApiToken::read_file).transpose()
+        };
+        let full = read_token(&config.api_token_file, DEFAULT_TOKEN_FILE)?;
+        let read_only = read_token(&config.api_read_token_file, DEFAULT_READ_TOKEN_FILE)?;
+        full.zip(read_only).map_or(Ok(()), |(full, read_only)| Self::new(full, read_only).map(drop))
+    }
+
+    fn new(full: ApiToken, read_only: ApiToken) -> anyhow::Result<Self> {
         anyhow::ensure!(
             full.0 != read_only.0,
             "api_token_file and api_read_token_file have the same token"
         );
-        Ok(Some(Self { full, read_only }))
+        Ok(Self { full, read_only })
     }
 
     fn accepts_secret(&self, secret: &[u8]) -> bool {

@@ -112,7 +112,8 @@ impl MaterializedViews {
         result
     }
 
-    /// Reads the API's tokens again. Returns their keys if the files do not answer in time.
+    /// Reads the API's tokens again, after it has checked the other files on the data disk. Returns the
+    /// tokens' keys if that disk does not answer in time.
     async fn replace_tokens(&self, config: &GatewayConfig) -> anyhow::Result<Vec<String>> {
         // Only a restart changes whether the API needs a token.
         let start_config = &self.reloader.start_config;
@@ -122,7 +123,12 @@ impl MaterializedViews {
             token_config.api_read_token_file = config.api_read_token_file.clone();
         }
         let (host, disk) = (&self.gateway.host, self.gateway.host.get_disk());
-        let load = host.run_blocking(move || ApiTokens::load_or_create(&token_config, &*disk));
+        let config = config.clone();
+        let load = host.run_blocking(move || {
+            config.check_moved_files(&token_config)?;
+            ApiTokens::check_files(&config)?;
+            ApiTokens::load_or_create(&token_config, &*disk)
+        });
         let Ok(tokens) = tokio::time::timeout(TOKEN_TIMEOUT, load).await else {
             return Ok(TOKEN_KEYS.map(String::from).into());
         };
@@ -146,11 +152,9 @@ impl MaterializedViews {
                 "blocklist.expiry_seconds = {expiry_seconds} exceeds the retention with which the \
                  gateway was started, so it needs a restart"
             );
-            config.get_member_settings().validate_own_fields()?;
-            let collectors = start_config.collector.as_ref().zip(config.collector.as_ref());
+            config.check_settings(&gateway.get_consortium(), gateway.get_current_epoch())?;
             config.check_output_paths()?;
-            (config.blocklist)
-                .check_member_bands_at(&gateway.get_consortium(), gateway.get_current_epoch())?;
+            let collectors = start_config.collector.as_ref().zip(config.collector.as_ref());
             let keys =
                 [&RELOADABLE_KEYS[..], &TOKEN_KEYS, &CollectorSettings::RELOADABLE_KEYS].concat();
             Ok(PreparedConfig {

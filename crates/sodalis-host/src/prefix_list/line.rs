@@ -60,6 +60,9 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
             }
             (None, _) => match parse_prefixes(word) {
                 Some(prefixes) => entries.push(Entry::Prefixes(prefixes)),
+                None if word.len() == 10 && word.to_ascii_lowercase().starts_with("0xff") => {
+                    bail!("{word:?} may be a mask; write ADDRESS/LENGTH")
+                }
                 None if resembles_address(word, words.len() == 1) => {
                     bail!("{word:?} is not an IP address, prefix or range")
                 }
@@ -112,8 +115,12 @@ fn find_bounded_prefix(addresses: &[IpAddr], prefixes: &[IpNet]) -> anyhow::Resu
         let (first, last) = (pair[0], pair[1]);
         let is_covered = prefixes.iter().any(|it| it.contains(&first) && it.contains(&last));
         match (list_range(first, last).as_deref(), addresses.len()) {
-            (None, _) => {}
             _ if is_covered => {}
+            (None, 2) if is_network_range(last, first) => bail!(
+                "this may be two addresses or a range; put each on its own line, or write \
+                 {last}-{first}"
+            ),
+            (None, _) => {}
             (Some(&[prefix]), 2) => return Ok(Some(prefix)),
             (Some(&[prefix]), _) if prefix.prefix_len() + 2 >= prefix.max_prefix_len() => {}
             (Some(&[_]), _) | (_, 2) => bail!(
@@ -124,6 +131,16 @@ fn find_bounded_prefix(addresses: &[IpAddr], prefixes: &[IpNet]) -> anyhow::Resu
         }
     }
     Ok(None)
+}
+
+/// Returns whether the range from `first` to `last` consists of whole networks of at least four addresses.
+fn is_network_range(first: IpAddr, last: IpAddr) -> bool {
+    let is_network = |prefix: &IpNet| prefix.prefix_len() + 2 <= prefix.max_prefix_len();
+    list_range(first, last).is_some_and(|prefixes| match prefixes[..] {
+        [prefix] => is_network(&prefix),
+        // Two unrelated addresses rarely bound whole /24s.
+        _ => prefixes.iter().all(|it| it.prefix_len() + 8 <= it.max_prefix_len()),
+    })
 }
 
 /// Returns the network that starts at `address`, and has `number` as its length or its size.
@@ -144,16 +161,19 @@ fn is_separator(character: char) -> bool {
 }
 
 /// Makes one word of `first - last`, and leaves a dash before a description alone. A number that
-/// ends the line may be the last octet of a range, so it is joined too, and then refused.
+/// ends the line may be the last octet of a range, so it is joined too, and then refused. So are two prefixes.
 fn join_ranges(line: &str) -> String {
     let line = line.replace(['\u{2013}', '\u{2014}'], "-");
     let is_address = |word: Option<&str>| word.is_some_and(|word| word.parse::<IpAddr>().is_ok());
+    let is_prefix = |word: Option<&str>| word.is_some_and(|word| word.parse::<IpNet>().is_ok());
     let mut parts = line.split('-');
     let mut previous = parts.next().unwrap_or_default();
     parts.fold(previous.to_owned(), |mut joined, part| {
-        let is_range = is_address(previous.trim_end().rsplit(is_separator).next())
-            && (is_address(part.trim_start().split(is_separator).next())
-                || part.trim().parse::<u8>().is_ok());
+        let before = previous.trim_end().rsplit(is_separator).next();
+        let after = part.trim_start().split(is_separator).next();
+        let is_range = is_address(before)
+            && (is_address(after) || part.trim().parse::<u8>().is_ok())
+            || is_prefix(before) && is_prefix(after);
         previous = part;
         if is_range {
             joined.truncate(joined.trim_end().len());

@@ -22,8 +22,8 @@ const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(
 
 /// Returns [`Consortium::get_next_versions`], after waiting up to [`POLL_DURATION`] for one.
 #[derive(Serialize, Deserialize)]
-struct GetNextVersions {
-    known_version: u32,
+pub(super) struct GetNextVersions {
+    pub known_version: u32,
 }
 
 impl Rpc for GetNextVersions {
@@ -116,7 +116,7 @@ async fn poll_group(
 }
 
 /// Returns `Some` once `history` has `version`, which `peer` has reported.
-pub(crate) async fn fetch_recorded_versions(
+pub async fn fetch_recorded_versions(
     client: &Client,
     peer: &Peer,
     history: &SharedHistory,

@@ -65,11 +65,16 @@ impl Approvals {
         })
     }
 
-    /// Returns the approvals of operators that have not started by `epoch`.
+    /// Returns the approvals that a future version can need. Those are all except the ones of operators that
+    /// run their group in `epoch` and in every later version, because a retired operator can return.
     pub fn select_pending(&self, history: &Consortium, epoch: Epoch) -> Self {
         let current_version = history.get_configuration(epoch).version;
-        let started = list_operators(history).filter(|(_, it)| it.version <= current_version);
-        Self(&self.0 - &started.map(|(operator, _)| operator).collect())
+        let latest = BTreeMap::from_iter(list_operators(history).map(|it| (it.0.group, it)));
+        let remaining = latest.into_values().filter(|(operator, introduction)| {
+            introduction.version <= current_version
+                && history.get_groups().contains(&operator.group)
+        });
+        Self(&self.0 - &remaining.map(|(operator, _)| operator).collect())
     }
 }
 

@@ -294,6 +294,10 @@ fn approval_covers_the_later_keys_of_an_operator_and_not_its_successor() {
     assert_eq!(list_covered(&approvals), [true, false, true, true]);
 
     let all = Approvals::from_history(&history);
-    assert_eq!(all.select_pending(&history, get_version(2).first_epoch), successor);
-    assert_eq!(all.select_pending(&history, get_version(3).first_epoch), Approvals::default());
+    let select_pending = |version| all.select_pending(&history, get_version(version).first_epoch).0;
+    // The predecessor can return, and its approval then counts again.
+    let mut predecessor = Approvals::from_version(get_version(1), None).0;
+    predecessor.retain(|operator| operator.group == C);
+    assert_eq!(select_pending(2), &predecessor | &successor.0);
+    assert_eq!(select_pending(3), predecessor);
 }

@@ -150,6 +150,7 @@ impl Cluster {
                 name: identity.name,
                 address: process.machine.address.clone(),
                 voters: voters.map(|name| (name.clone(), World::get_address(&name))).collect(),
+                voter_lookup: None,
                 timeouts: Timeouts::default(),
             },
             retention: Duration::from_secs(3600),

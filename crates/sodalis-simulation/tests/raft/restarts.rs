@@ -121,6 +121,8 @@ fn majority_with_old_disks_gets_the_records_of_the_absent_voter() {
                 restart_machines(group, 0..3).await;
                 commit_records(group, LOST_RECORD, 10).await;
             }
+            // The two others may have committed the last record before it was on this voter's disk.
+            sleep(ONE_SECOND).await;
             group.machines[2].cut_power();
             restore_disks(group, backups);
             group.machines[..2].iter().for_each(|machine| machine.start_process());

@@ -4,13 +4,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
 use sodalis_host::{get_unix_millis, parse_file, read_toml_file};
-use sodalis_ledger::{STORED_CONSORTIUM_FILE, SharedHistory, extend_history, poll_versions};
+use sodalis_ledger::{
+    SharedHistory, extend_history, fetch_recorded_versions, poll_versions, read_history,
+};
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
@@ -79,28 +81,33 @@ pub struct Connection {
     pub client: Client,
     /// Keeps `transport` level with `consortium`.
     trusted_history: SharedHistory,
+    /// The groups that have reported no version after those of `consortium`.
+    confirmation_count: usize,
 }
 
 impl Connection {
     /// Uses the history in the process's data directory, with the recorded versions of its installed one.
     pub fn open_with_config(config_path: &Path) -> anyhow::Result<Self> {
         let config: CommonConfig = read_toml_file(config_path)?;
-        let mut consortium =
-            parse_file(&config_path.with_file_name(config.consortium), str::parse)?;
         let data_directory = config_path.with_file_name(config.data_directory);
-        let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
-        if stored_path.exists() {
-            consortium = (parse_file(&stored_path, str::parse::<Consortium>)?
-                .merge_file(&consortium))
-            .with_context(|| stored_path.display().to_string())?;
-        }
-        let consortium = Arc::new(consortium);
+        let consortium = Arc::new(read_history(
+            &config_path.with_file_name(config.consortium),
+            &data_directory,
+        )?);
         let trusted_history = SharedHistory::new(consortium.clone());
         let key_directory = config_path.with_file_name(config.key_directory);
         let transport =
             TlsTransport::open_with_keys(&key_directory, trusted_history.subscribe(), None)?;
         let client = Client::new(transport.clone());
-        Ok(Self { consortium, data_directory, key_directory, transport, client, trusted_history })
+        Ok(Self {
+            consortium,
+            data_directory,
+            key_directory,
+            transport,
+            client,
+            trusted_history,
+            confirmation_count: 0,
+        })
     }
 
     /// Like [`Self::open_with_config`], and takes newer versions from the groups.
@@ -132,36 +139,71 @@ impl Connection {
         endpoints.map(|address| Peer { party: Party::Group(group), address }).collect()
     }
 
-    /// Takes the versions that two groups report, by the same rules as the process itself.
+    /// Takes newer versions from the groups, by the same rules as the process itself. Warns unless two
+    /// groups confirm that there is no further one.
     pub async fn fetch_versions(&mut self) -> anyhow::Result<()> {
-        let groups = self.consortium.get_groups();
+        // A new version may have groups and addresses that know of further ones.
+        loop {
+            let known_version = self.consortium.get_latest().version;
+            self.confirmation_count = self.confirm_or_extend_history().await;
+            self.consortium = self.trusted_history.borrow().clone();
+            if self.consortium.get_latest().version == known_version {
+                break;
+            }
+        }
+        if self.confirmation_count < 2 {
+            eprintln!("warning: {}", self.describe_unconfirmed_history());
+        }
+        Ok(())
+    }
+
+    /// Returns the number of groups that have reported no version after those of `consortium`. Returns
+    /// early once `trusted_history` has one.
+    async fn confirm_or_extend_history(&self) -> usize {
+        let (client, history) = (&self.client, &self.trusted_history);
+        let groups =
+            self.consortium.list_groups_from(self.consortium.get_epoch_at(get_unix_millis()));
         let mut queries =
             FuturesUnordered::from_iter(groups.into_iter().map(|it| self.query_group(it)));
         let known_version = self.consortium.get_latest().version;
-        let (mut newer_versions, mut current_count) = (Vec::new(), 0);
-        while newer_versions.len() < 2
-            && groups.len() - current_count >= 2
+        let is_extended = |history: &Arc<Consortium>| history.get_latest().version > known_version;
+        let (mut confirmation_count, mut newer_count) = (0, 0);
+        while confirmation_count + 1 < groups.len()
+            && !is_extended(&history.borrow())
             && let Some(answer) = queries.next().await
         {
-            match answer.map(|(_, status)| status.configuration_version) {
-                Ok(version) if version > known_version => newer_versions.push(version),
-                _ => current_count += 1,
+            let Ok((peer, status)) = answer else { continue };
+            if status.configuration_version <= known_version {
+                confirmation_count += 1;
+                continue;
+            }
+            fetch_recorded_versions(client, &peer, history, status.configuration_version).await;
+            newer_count += 1;
+            // An unrecorded version needs two groups.
+            if newer_count == 2 {
+                let mut changes = history.subscribe();
+                tokio::select! {
+                    never = poll_versions(client, history, get_unix_millis) => match never {},
+                    _ = timeout(VERSION_TIMEOUT, changes.wait_for(is_extended)) => {}
+                }
             }
         }
-        drop(queries);
-        let [first, second] = newer_versions[..] else { return Ok(()) };
-        let expected_version = first.min(second);
+        confirmation_count
+    }
 
-        let mut changes = self.trusted_history.subscribe();
-        let arrival = changes.wait_for(|history| history.get_latest().version >= expected_version);
-        tokio::select! {
-            never = poll_versions(&self.client, &self.trusted_history, get_unix_millis) => match never {},
-            arrival = timeout(VERSION_TIMEOUT, arrival) => if arrival.is_err() {
-                eprintln!("warning: cannot fetch configuration version {expected_version} from the groups");
-            },
-        }
-        self.consortium = self.trusted_history.borrow().clone();
+    /// Fails unless a group has confirmed the history in [`Self::fetch_versions`].
+    pub fn check_confirmation(&self) -> anyhow::Result<()> {
+        ensure!(self.confirmation_count > 0, self.describe_unconfirmed_history());
         Ok(())
+    }
+
+    fn describe_unconfirmed_history(&self) -> String {
+        format!(
+            "{} group confirms that configuration version {} is the newest; if the groups have new \
+             addresses or operators, replace the file under `consortium` with another party's export",
+            if self.confirmation_count == 0 { "no" } else { "only one" },
+            self.consortium.get_latest().version
+        )
     }
 
     /// Returns the groups of the current epoch, by this machine's clock.
@@ -192,7 +234,11 @@ impl Connection {
 
     /// Returns the first answer from any of the group's endpoints.
     pub async fn query_group(&self, group: GroupId) -> Result<(Peer, GroupStatus), CallError> {
-        let queries = self.list_endpoints(group).into_iter().map(|peer| {
+        let endpoints = self.list_endpoints(group);
+        if endpoints.is_empty() {
+            return Err(CallError::Invalid(format!("the consortium no longer has group {group}")));
+        }
+        let queries = endpoints.into_iter().map(|peer| {
             async move {
                 let status = self.client.call_rpc(&peer, &GetGroupStatus, CALL_TIMEOUT).await?;
                 Ok((peer, status))
@@ -207,6 +253,7 @@ impl Connection {
 mod tests {
     use std::fs;
 
+    use sodalis_ledger::STORED_CONSORTIUM_FILE;
     use sodalis_protocol::testing::TestConsortium;
 
     use super::*;

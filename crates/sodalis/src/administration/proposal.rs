@@ -9,7 +9,9 @@ use jiff::Timestamp;
 use sodalis_detect::canonicalize_prefix;
 use sodalis_host::read_settings_file;
 use sodalis_net::tls::TrustStore;
-use sodalis_protocol::config::{GroupConfiguration, MemberConfiguration, Proposal};
+use sodalis_protocol::config::{
+    ClockKind, GroupConfiguration, MemberConfiguration, Proposal, Timing,
+};
 use sodalis_protocol::release::Release;
 use sodalis_protocol::{Configuration, Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use sodalis_sketch::LayoutPreset;
@@ -180,6 +182,9 @@ fn check_guards(proposed: &Configuration, parent: Option<&Configuration>) -> any
          set min_contributors = {} in a --settings file",
         recommend_min_contributors(min_reporters)
     );
+    if parent.is_none_or(|parent| parent.timing != proposed.timing) {
+        check_deadlines(&proposed.timing)?;
+    }
     for (id, group) in proposed.groups.iter_by_group() {
         // Only its operator can correct a group's networks, and that operator may be absent.
         let previous = parent.and_then(|parent| parent.groups.get(id));
@@ -191,6 +196,26 @@ fn check_guards(proposed: &Configuration, parent: Option<&Configuration>) -> any
             );
         }
     }
+    Ok(())
+}
+
+/// Refuses deadlines with which every epoch would fail, or a failed one could record no version.
+fn check_deadlines(timing: &Timing) -> anyhow::Result<()> {
+    let Timing { upload_offset_ms, seal_deadline_ms, vote_deadline_ms, .. } = *timing;
+    if timing.clock == ClockKind::Logical {
+        return Ok(());
+    }
+    ensure!(
+        upload_offset_ms < seal_deadline_ms && seal_deadline_ms < vote_deadline_ms,
+        "upload_offset_ms = {upload_offset_ms}, seal_deadline_ms = {seal_deadline_ms} and \
+         vote_deadline_ms = {vote_deadline_ms} must increase, because uploads and their evaluation take time"
+    );
+    let limit_ms = (timing.get_window_length() - 1) * timing.get_epoch_millis();
+    ensure!(
+        vote_deadline_ms < limit_ms,
+        "vote_deadline_ms = {vote_deadline_ms}, expected less than {limit_ms}, because gateways \
+         abstain while the ledger is that far behind"
+    );
     Ok(())
 }
 
@@ -219,6 +244,28 @@ mod tests {
             for error in check_counts((count, count)) {
                 assert!(error.unwrap().contains("must exceed min_reporters"));
             }
+        }
+    }
+
+    #[test]
+    fn proposal_cannot_set_deadlines_that_stop_the_results() {
+        for (offsets, cause) in [
+            ([150, 3_000, 3_000, 149_999], None),
+            ([150, 3_000, 10_000, 150_000], Some("expected less than 150000")),
+            ([0, 0, 0, 0], Some("must increase")),
+            ([3_000, 3_000, 10_000, 20_000], Some("must increase")),
+            ([150, 3_000, 3_000, 3_000], Some("must increase")),
+        ] {
+            let [changed, inherited] = check_change(|Configuration { timing, .. }| {
+                [
+                    timing.upload_offset_ms,
+                    timing.seal_deadline_ms,
+                    timing.max_seal_deadline_ms,
+                    timing.vote_deadline_ms,
+                ] = offsets;
+            });
+            assert_eq!((changed.is_some(), inherited), (cause.is_some(), None), "{offsets:?}");
+            assert!(changed.unwrap_or_default().contains(cause.unwrap_or_default()), "{offsets:?}");
         }
     }
 

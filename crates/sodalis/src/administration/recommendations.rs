@@ -49,13 +49,18 @@ pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
             configuration.min_contributors
         ));
     }
-    if member_count > MAX_DEFAULT_LAYOUT_MEMBER_COUNT
-        && configuration.layout.compact_root_votes.is_none()
-    {
-        recommendations.push(format!(
-            "with {member_count} members, pass --layout large; it shrinks each upload from 8 MB to \
-             3 MB, and holds 32,768 IPv4 /24s for each member instead of a million"
-        ));
+    let has_large_layout = configuration.layout.compact_root_votes.is_some();
+    match (member_count > MAX_DEFAULT_LAYOUT_MEMBER_COUNT, has_large_layout) {
+        (true, false) => recommendations.push(format!(
+            "with {member_count} members, pass --layout large if every node's processor has AVX-512 \
+             and GFNI, and add nodes otherwise; that layout shrinks each upload from 8 MB to 3 MB, \
+             but needs more CPU time, and holds 32,768 IPv4 /24s for each member instead of a million"
+        )),
+        (false, true) => recommendations.push(format!(
+            "with {member_count} members, pass --layout default unless the links cannot carry 8 MB \
+             for each upload; the large layout needs more CPU time, and is slower on fast links"
+        )),
+        _ => {}
     }
     recommendations
 }
@@ -69,15 +74,16 @@ mod tests {
 
     #[test]
     fn only_settings_below_the_recommendation_are_named() {
-        let cases: [(_, _, _, &[&str]); 9] = [
+        let cases: [(_, _, _, &[&str]); 10] = [
             (4, 3, LayoutPreset::Default, &["every epoch is withheld"]),
             (5, 3, LayoutPreset::Default, &[]),
             (200, 3, LayoutPreset::Default, &[]),
             (201, 3, LayoutPreset::Default, &["min_reporters = 4"]),
             (400, 3, LayoutPreset::Default, &["min_reporters = 4"]),
+            (400, 3, LayoutPreset::Large, &["min_reporters = 4", "--layout default"]),
             (6, 4, LayoutPreset::Default, &[]),
             (1000, 5, LayoutPreset::Default, &["set min_contributors = 9"]),
-            (1001, 5, LayoutPreset::Default, &["min_reporters = 6", "--layout large"]),
+            (1001, 5, LayoutPreset::Default, &["min_reporters = 6", "--layout large if every"]),
             (2000, 5, LayoutPreset::Large, &["min_reporters = 6 and min_contributors = 11"]),
         ];
         let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();

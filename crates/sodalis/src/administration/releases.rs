@@ -61,6 +61,19 @@ impl ReleaseSurvey {
         Self { nodes: nodes.collect(), members: ReleaseTable(members) }
     }
 
+    /// Fails unless every node and member of `version` is known to support it.
+    pub fn check_support(&self, version: &Configuration) -> anyhow::Result<()> {
+        let parties = self.list_unable_parties(version);
+        anyhow::ensure!(
+            parties.is_empty(),
+            "feature_level {} cannot be withdrawn, and these would exit at its start: {}; wait for \
+             their upgrades, or pass --ignore-releases to `sign` or `submit`",
+            version.feature_level,
+            parties.join(", ")
+        );
+        Ok(())
+    }
+
     /// Describes each node and member of `version` that is not known to support it.
     pub fn list_unable_parties(&self, version: &Configuration) -> Vec<String> {
         let describe_unable = |party: String, release: Option<Release>| match release {
@@ -161,6 +174,23 @@ mod tests {
         let text = survey.to_string();
         assert!(text.contains("group a: 0.5.0 (a1), 0.4.0 (a2)\n"), "{text}");
         assert!(text.contains("group c: 0.5.0\n"), "{text}");
+    }
+
+    #[test]
+    fn level_is_refused_until_every_party_supports_it() {
+        let mut version = TestConsortium::new(5).consortium.get_latest().clone();
+        version.feature_level = 2;
+        let check_releases = |node, member| {
+            let members = [NEW, NEW, NEW, NEW, member];
+            let answers = [GroupId::A, GroupId::B, GroupId::C]
+                .map(|group| (group, vec![create_answer("n1", node, &members)]));
+            ReleaseSurvey::from_answers(version.members.keys(), &answers).check_support(&version)
+        };
+        check_releases(NEW, NEW).unwrap();
+        for (node, member) in [(OLD, NEW), (NEW, OLD)] {
+            let error = check_releases(node, member).unwrap_err().to_string();
+            assert!(error.contains("(0.4.0)") && error.contains("--ignore-releases"), "{error}");
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! `sodalis config`.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
@@ -8,15 +8,17 @@ use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use jiff::Timestamp;
 use sodalis_aggregator::NodeConfig;
-use sodalis_collector::{CollectorConfig, CollectorSettings};
-use sodalis_detect::Detector;
-use sodalis_gateway::GatewayConfig;
+use sodalis_collector::{ApprovalFollower, CollectorConfig};
 use sodalis_gateway::blocklist::Policy;
-use sodalis_gateway::http::ApiToken;
-use sodalis_ledger::read_keyring;
+use sodalis_gateway::http::ApiTokens;
+use sodalis_gateway::{GatewayConfig, PreparedReceivers};
+use sodalis_ledger::{Participant, read_keyring};
 use sodalis_protocol::{Configuration, Consortium, Epoch, GroupId, Keyring, Party};
+use tokio::sync::watch;
 
 use crate::administration::connection::Connection;
+
+const NODE_ROLE: &str = "node";
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -29,7 +31,15 @@ pub enum Arguments {
 
 #[tokio::main]
 pub async fn run_command(Arguments::Check { file }: Arguments) -> anyhow::Result<()> {
-    let (role, connection) = check_file(&file)?;
+    let (role, mut connection) = check_file(&file)?;
+    if role == NODE_ROLE {
+        let config = NodeConfig::read_file(&file)?;
+        // An administration machine may lack the version with the group's new networks.
+        if check_node_address(&config, &connection).is_err() {
+            connection.fetch_versions().await?;
+            check_node_address(&config, &connection)?;
+        }
+    }
     let (history, _) = get_history(&connection);
     let latest = history.get_latest();
     println!("{}: a valid {role} of {}", file.display(), connection.transport.get_identity().party);
@@ -47,39 +57,29 @@ pub fn check_file(file: &Path) -> anyhow::Result<(&'static str, Connection)> {
     Ok(if table.contains_key("group") || table.contains_key("voters") {
         let config = NodeConfig::read_file(file)?;
         config.create_replica_config().validate_fields()?;
-        let connection = check_keys(file, Party::Group(config.group), &config.key_directory)?;
-        check_node_address(&config, &connection)?;
-        ("node", connection)
+        let party = Party::Group(config.group);
+        let NodeConfig { consortium, key_directory, data_directory, .. } = &config;
+        Participant::check_files(&party, consortium, key_directory, data_directory)?;
+        (NODE_ROLE, check_keys(file, party, key_directory)?)
     } else if table.contains_key("gateway") {
-        check_exporters(&CollectorConfig::read_file(file)?.collector)?;
-        ("collector", Connection::open_with_config(file)?)
+        let config = CollectorConfig::read_file(file)?;
+        let connection = Connection::open_with_config(file)?;
+        config.check_party(&connection.transport.get_identity().party)?;
+        check_approvals(&connection, &config.consortium)?;
+        ("collector", connection)
     } else {
         let config = GatewayConfig::read_file(file)?;
-        let connection =
-            check_keys(file, Party::Member(config.member.clone()), &config.key_directory)?;
+        let party = Party::Member(config.member.clone());
+        let GatewayConfig { consortium, key_directory, data_directory, .. } = &config;
+        Participant::check_files(&party, consortium, key_directory, data_directory)?;
+        let connection = check_keys(file, party, key_directory)?;
+        check_approvals(&connection, consortium)?;
         let (history, epoch) = get_history(&connection);
-        let member_settings = config.get_member_settings();
-        for version in history.list_versions_from(epoch) {
-            Detector::new(
-                &version.detection,
-                &member_settings,
-                version.timing.epoch_seconds as u32,
-            )?;
-            if let Err(warning) = member_settings.check_minimums(&version.detection) {
-                eprintln!("warning: {warning}, which applies instead");
-            }
+        let warnings = config.check_settings(&history, epoch)?;
+        for warning in warnings.into_iter().chain(config.blocklist.check_root_zone()) {
+            eprintln!("warning: {warning}");
         }
-        for warning in config.check_seal_deadlines(&history, epoch)? {
-            eprintln!("warning: uploads will be refused: {warning}");
-        }
-        config.collector.iter().try_for_each(CollectorSettings::validate_fields)?;
-        check_gateway(&config).with_context(|| format!("invalid {}", file.display()))?;
-        for version in history.list_versions_from(epoch) {
-            let warning = config.blocklist.check_member_bands_at(&history, version.first_epoch)?;
-            warning.inspect(|warning| eprintln!("warning: {warning}"));
-        }
-        Policy::read_files(&config)?;
-        config.blocklist.check_root_zone().inspect(|warning| eprintln!("warning: {warning}"));
+        check_gateway_files(&config).with_context(|| format!("invalid {}", file.display()))?;
         ("gateway", connection)
     })
 }
@@ -130,31 +130,19 @@ fn check_node_address(config: &NodeConfig, connection: &Connection) -> anyhow::R
     Ok(())
 }
 
-/// Finds the settings with which a gateway starts, but cannot do its job.
-fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
-    let address_space = IpNet::aggregate(&config.address_space);
-    for unused in &config.unused_space {
-        ensure!(
-            address_space.iter().any(|prefix| prefix.contains(unused)),
-            "unused_space has {unused}, which is outside address_space"
-        );
-    }
-    ensure!(
-        config.collector.is_some() || config.collector_listen.is_some(),
-        "the gateway has no collector, so it would count no flows; add a [collector] table, or \
-         collector_listen for separate collectors"
-    );
-    config.collector.iter().try_for_each(check_exporters)?;
-    if !config.allow_unauthenticated_api {
-        for path in [&config.api_token_file, &config.api_read_token_file].into_iter().flatten() {
-            ApiToken::read_file(path)?;
-        }
-    }
-    ensure!(
-        config.collector_listen != Some(config.http_listen),
-        "collector_listen and http_listen are both {}",
-        config.http_listen
-    );
+/// Fails if a member's process could not read its approvals.
+fn check_approvals(connection: &Connection, installed_path: &Path) -> anyhow::Result<()> {
+    let Connection { transport, consortium, key_directory, .. } = connection;
+    let history = watch::channel(consortium.clone()).1;
+    ApprovalFollower::restrict_transport(transport, history, installed_path, key_directory)
+        .map(drop)
+}
+
+/// Reads the files that a start and a reload read.
+fn check_gateway_files(config: &GatewayConfig) -> anyhow::Result<()> {
+    ApiTokens::check_files(config)?;
+    PreparedReceivers::from_config(config)?;
+    Policy::read_files(config)?;
     config.check_output_paths()?;
     for path in config.blocklist.outputs.iter().map(|output| &output.path) {
         let (name, absolute_path) = (path.display(), absolute(path)?);
@@ -170,23 +158,12 @@ fn check_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_exporters(settings: &CollectorSettings) -> anyhow::Result<()> {
-    let receives_loopback =
-        |listen: &SocketAddr| listen.ip().is_loopback() || listen.ip().is_unspecified();
-    ensure!(
-        !settings.exporters.is_empty() || settings.listen.iter().any(receives_loopback),
-        "collector.exporters is empty, so every router's datagrams would be rejected"
-    );
-    Ok(())
-}
-
 fn check_keys(
     config_path: &Path,
     party: Party,
     key_directory: &Path,
 ) -> anyhow::Result<Connection> {
     let connection = Connection::open_with_config(config_path)?;
-    connection.transport.check_party(&party)?;
     let (history, epoch) = get_history(&connection);
     let latest = history.get_latest();
     ensure!(latest.find_signing_key(&party).is_some(), "version {} omits {party}", latest.version);

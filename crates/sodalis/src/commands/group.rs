@@ -54,8 +54,12 @@ enum Maintenance {
 
 #[tokio::main]
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
+    let mut connection = Connection::open_with_config(&arguments.connection.find_config_path()?)?;
     let group = connection.get_own_group()?;
+    // A new consortium has one version, and its other groups may not run yet.
+    if !matches!(arguments.action, Action::Init) {
+        connection.fetch_versions().await?;
+    }
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
         Action::Remove { name } => ChangeNodes::Remove(name),

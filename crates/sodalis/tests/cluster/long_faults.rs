@@ -171,7 +171,7 @@ fn spawn_duplicate(cluster: &TestCluster, name: &str, has_data: bool) -> Child {
     command.stderr(File::create(directory.join("log")).unwrap()).spawn().unwrap()
 }
 
-/// Each original is restarted after its duplicate has ended, as the README's known issues advise.
+/// Each original is restarted after its duplicate has ended.
 #[test]
 #[ignore = "extended: runs six duplicates for 14 s each"]
 fn duplicate_of_a_running_node_changes_no_result_and_fails_no_epoch() {
@@ -205,10 +205,8 @@ fn duplicate_of_a_running_node_changes_no_result_and_fails_no_epoch() {
     }
 }
 
-/// An open defect. The group keeps the address of the process that started last.
 #[test]
 #[ignore = "extended: runs two duplicates for 14 s each, and then waits for 30 s"]
-#[should_panic(expected = "an original node stays down")]
 fn original_node_rejoins_its_group_after_its_duplicate_has_ended() {
     let cluster = TestCluster::start_processes("");
     // At least one of the two nodes is a follower.

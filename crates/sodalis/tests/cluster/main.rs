@@ -14,6 +14,7 @@ mod lifecycle;
 mod long_faults;
 mod manual;
 mod member_faults;
+mod refused_version;
 mod reloads;
 mod replay;
 #[path = "../common/requirements.rs"]

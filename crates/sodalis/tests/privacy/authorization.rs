@@ -42,6 +42,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("group.change_nodes.v1", OWN_GROUP),
     ("group.found.v1", OWN_GROUP),
     ("group.follow_liveness.v1", OWN_GROUP),
+    ("group.list_own_voters.v1", GROUPS),
     ("group.report.v1", GROUPS),
     ("group.set_maintenance.v1", OWN_GROUP),
     ("group.wall_time.v1", GROUPS),

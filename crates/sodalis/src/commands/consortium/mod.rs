@@ -11,7 +11,7 @@ use sodalis_ledger::read_keyring;
 use sodalis_protocol::config::Approvals;
 use sodalis_protocol::{Consortium, Digest, Party};
 
-use self::session::Session;
+use self::session::{Overrides, Session};
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::differences::{print_proposal, print_version};
 use crate::administration::keys::KeyDirectory;
@@ -67,6 +67,9 @@ enum Action {
         /// Sign although too few members have approved a new operator to publish results
         #[arg(long, conflicts_with = "output")]
         ignore_approvals: bool,
+        /// Sign a higher feature_level although some parties would exit at its start
+        #[arg(long, conflicts_with = "output")]
+        ignore_releases: bool,
     },
     /// Submit a proposal, and any signature files, to this operator's group
     Submit {
@@ -77,6 +80,9 @@ enum Action {
         /// Submit although too few members have approved a new operator to publish results
         #[arg(long)]
         ignore_approvals: bool,
+        /// Submit a higher feature_level although some parties would exit at its start
+        #[arg(long)]
+        ignore_releases: bool,
     },
     /// Let this member's gateway submit to the new operator of a proposal or version
     Approve {
@@ -149,29 +155,33 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 return write_toml_file(&path, &proposal.configuration);
             }
             let signature = sign.then(|| SignatureFile::sign_proposal(&proposal, parent, &keys));
-            session.submit_proposal(proposal, signature.transpose()?.as_slice(), false).await
+            session
+                .submit_proposal(proposal, signature.transpose()?.as_slice(), Overrides::default())
+                .await
         }
         Action::Review { proposal, output } => {
             let (proposal, _) = session.review_proposal(&proposal).await?;
             output.map_or(Ok(()), |path| write_toml_file(&path, &proposal.configuration))
         }
-        Action::Sign { proposal, output, ignore_approvals } => {
+        Action::Sign { proposal, output, ignore_approvals, ignore_releases } => {
+            let overrides = Overrides { ignore_approvals, ignore_releases };
             let (proposal, parent) = session.review_proposal(&proposal).await?;
             let signature = SignatureFile::sign_proposal(&proposal, parent, &keys)?;
             match output {
                 Some(path) => write_toml_file(&path, &signature),
-                None => session.submit_proposal(proposal, &[signature], ignore_approvals).await,
+                None => session.submit_proposal(proposal, &[signature], overrides).await,
             }
         }
-        Action::Submit { proposal, signatures, ignore_approvals } => {
+        Action::Submit { proposal, signatures, ignore_approvals, ignore_releases } => {
+            let overrides = Overrides { ignore_approvals, ignore_releases };
             let (proposal, _) = session.find_proposal(&proposal).await?;
-            session
-                .submit_proposal(proposal, &read_signatures(&signatures)?, ignore_approvals)
-                .await
+            session.submit_proposal(proposal, &read_signatures(&signatures)?, overrides).await
         }
         Action::Approve { proposal } => approve_operators(&session, &proposal).await,
         Action::Export { output } => {
-            let history = &session.get_connection()?.consortium;
+            let connection = session.get_connection()?;
+            connection.check_confirmation()?;
+            let history = &connection.consortium;
             let latest = history.get_latest();
             println!("version {}, fingerprint {}", latest.version, latest.compute_hash());
             write_private_file(&output, &history.encode_file(), IfExists::Replace)

@@ -15,7 +15,15 @@ use crate::administration::group_survey::GroupSurvey;
 use crate::administration::pool::{fetch_proposals, find_missing_approvals};
 use crate::administration::progress::ProposalProgress;
 use crate::administration::proposal::check_proposal;
+use crate::administration::releases::ReleaseSurvey;
 use crate::administration::signatures::SignatureFile;
+
+/// The checks that an operator's signature skips.
+#[derive(Default)]
+pub struct Overrides {
+    pub ignore_approvals: bool,
+    pub ignore_releases: bool,
+}
 
 pub enum Session {
     Online(Connection),
@@ -110,7 +118,7 @@ impl Session {
         &self,
         mut proposal: Proposal,
         signatures: &[SignatureFile],
-        ignores_approvals: bool,
+        overrides: Overrides,
     ) -> anyhow::Result<()> {
         let connection = self.get_connection()?;
         let group = connection.get_own_group()?;
@@ -127,8 +135,16 @@ impl Session {
                 check_node_keys(&connection.key_directory, &proposal.configuration.groups[group])?;
             }
         }
-        if has_current_signer && !ignores_approvals {
+        if has_current_signer && !overrides.ignore_approvals {
             check_approvals(connection, &proposal.configuration).await?;
+        }
+        if has_current_signer
+            && !overrides.ignore_releases
+            && proposal.configuration.feature_level > parent.feature_level
+        {
+            let groups = GroupSurvey::query_groups(connection).await;
+            let releases = ReleaseSurvey::query_nodes(connection, &groups).await;
+            releases.check_support(&proposal.configuration)?;
         }
         let groups = proposal.configuration.get_groups();
         if groups.len() < parent.get_groups().len() {

@@ -15,23 +15,23 @@ const ADD_MEMBER: &str = "Add a member";
 const REPLACE_OPERATOR: &str = "Replace the operator";
 const ADD_GROUP: &str = "Add a fourth group";
 const ROTATE: &str = "Rotate a key";
-const APPROVE: (&str, usize) = ("Approve a new operator", 0);
+pub(super) const APPROVE: (&str, usize) = ("Approve a new operator", 0);
 
 /// A proposal, as the output of `propose` names it.
-struct Proposal {
+pub(super) struct Proposal {
     version: u32,
-    fingerprint: String,
+    pub fingerprint: String,
 }
 
 impl Proposal {
-    fn from_output(output: &str) -> Self {
+    pub(super) fn from_output(output: &str) -> Self {
         let find_value =
             |prefix| output.lines().find_map(|line| line.strip_prefix(prefix)).expect(output);
         let version = find_value("version ").split(',').next().unwrap().parse().unwrap();
         Self { version, fingerprint: find_value("fingerprint ").to_owned() }
     }
 
-    fn get_variables(&self) -> [(&str, &str); 1] {
+    pub(super) fn get_variables(&self) -> [(&str, &str); 1] {
         [("FINGERPRINT", &self.fingerprint)]
     }
 }
@@ -45,7 +45,7 @@ impl Deployment {
         Proposal::from_output(&output)
     }
 
-    fn sign_proposal(&mut self, proposal: &Proposal, operator_indices: &[usize]) {
+    pub(super) fn sign_proposal(&mut self, proposal: &Proposal, operator_indices: &[usize]) {
         for &index in operator_indices {
             for step in 0..3 {
                 let output = self.run_as_operator(
@@ -58,14 +58,14 @@ impl Deployment {
         }
     }
 
-    fn sign_offline(&mut self, proposal: &Proposal, signer: Operator) {
+    pub(super) fn sign_offline(&mut self, proposal: &Proposal, signer: Operator) {
         self.run_as_operator(self.operators[0], (SIGN_OFFLINE, 0), &proposal.get_variables());
         self.run_as_operator(signer, (SIGN_OFFLINE, 1), &[]);
         self.run_as_operator(self.operators[0], (SIGN_OFFLINE, 2), &[("GROUP", signer.group)]);
     }
 
     /// Waits until the ledger has recorded `proposal`, and exports the history.
-    fn wait_for_record(&mut self, proposal: &Proposal) {
+    pub(super) fn wait_for_record(&mut self, proposal: &Proposal) {
         wait_until("the version is recorded", || {
             self.run_as_operator(self.operators[0], (ADD_MEMBER, 1), &[]);
             (self.read_consortium().get_latest().version == proposal.version).then_some(())
@@ -83,7 +83,7 @@ impl Deployment {
         self.wait_for_all_members(first_epoch);
     }
 
-    fn install_history(&mut self, directory: &str) {
+    pub(super) fn install_history(&mut self, directory: &str) {
         let fingerprint = self.read_consortium().get_latest().compute_hash().to_string();
         self.guide.run_block(directory, INSTALL, &[("FINGERPRINT", &fingerprint)]);
     }

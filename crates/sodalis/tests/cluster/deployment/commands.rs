@@ -168,7 +168,7 @@ fn commands_name_the_cause_of_a_wrong_argument() {
     }
 }
 
-fn set_up_operators() -> Guide {
+pub(super) fn set_up_operators() -> Guide {
     let (mut guide, comparison) = set_up_member();
     let fingerprint = comparison.split_whitespace().last().unwrap();
     for group in ["a", "b", "c"] {

@@ -40,6 +40,8 @@ const SUBSTITUTIONS: [(&str, &str); 8] = [
     ("48h", "\"$START_IN\""),
 ];
 
+pub const NODE_DATA_DIRECTORY: &str = "node-data";
+
 pub struct Guide {
     /// The shell blocks under each heading.
     blocks: BTreeMap<(&'static str, usize), Step>,
@@ -128,11 +130,19 @@ impl Guide {
         assert_eq!(self.executed_blocks, self.blocks.keys().copied().collect());
     }
 
-    /// Does what the systemd unit does, for the process in `directory`.
+    /// Does what the systemd unit does, for the process in `directory`. A node gets another data
+    /// directory than its file names, so its operator's commands run as on an administration machine.
     pub fn start_service(&mut self, role: &str, directory: &str) {
         let directory = self.get_path(directory);
         let log = File::options().create(true).append(true).open(directory.join("log")).unwrap();
-        let mut command = create_command(&format!("{role} --config {role}.toml"));
+        let mut file_name = format!("{role}.toml");
+        if role == "aggregator" {
+            let config = fs::read_to_string(directory.join(&file_name)).unwrap();
+            file_name = "installed.toml".to_owned();
+            let config = config.replace("\"data\"", &format!("{NODE_DATA_DIRECTORY:?}"));
+            fs::write(directory.join(&file_name), config).unwrap();
+        }
+        let mut command = create_command(&format!("{role} --config {file_name}"));
         command.env("NOTIFY_SOCKET", self.runtime_directory.path().join("notify"));
         let child = command.current_dir(&directory).stderr(log).spawn().unwrap();
         self.processes.insert(directory, child);

@@ -1,7 +1,9 @@
 //! Four operators and their members follow the deployment guide, each in its own directory.
 
+mod administration;
 mod changes;
 mod commands;
+mod config_checks;
 mod guide;
 mod joining;
 
@@ -198,6 +200,11 @@ impl Deployment {
     }
 
     fn start_processes() -> Self {
+        Self::start_with_settings("")
+    }
+
+    /// `settings` has further top-level keys for version 1.
+    fn start_with_settings(settings: &str) -> Self {
         let operators =
             [("first", "a", 10), ("second", "b", 20), ("third", "c", 30), ("fourth", "d", 40)].map(
                 |(directory, group, machine_base)| Operator { directory, group, machine_base },
@@ -212,7 +219,7 @@ impl Deployment {
         let layout = toml::to_string(&LayoutParameters::new_minimal()).unwrap();
         fs::write(
             deployment.guide.get_path("first/settings.toml"),
-            format!("{SETTINGS}[layout]\n{layout}"),
+            format!("{settings}{SETTINGS}[layout]\n{layout}"),
         )
         .unwrap();
         deployment.agree_on_first_version();
@@ -275,7 +282,7 @@ impl Deployment {
     /// Stops all nodes of group c. Results, the status and backups do not need them.
     fn maintain_group(&mut self) {
         let (operator, variables) = (self.operators[2], [("NODE", "c1")]);
-        let nodes = [1, 2, 3].map(|number| format!("third/c{number}"));
+        let nodes = [1, 2, 3].map(|number| format!("{}/c{number}", operator.directory));
         self.wait_for_healthy_groups();
         let output = self.run_as_operator(operator, (MAINTAIN, 0), &variables);
         assert_output(&output, self.guide.get_expected_output((MAINTAIN, 0)));
@@ -454,7 +461,9 @@ fn operator_refuses_to_sign_a_foreign_key_for_its_group() {
 fn create_keys() -> Guide {
     let mut guide = Guide::new();
     for group in ["a", "b", "c"] {
-        let variables = [("GROUP", group), ("HOST1", "x"), ("HOST2", "y"), ("HOST3", "z")];
+        let [first, second, third] = [1, 2, 3].map(|machine| guide.get_host(machine));
+        let variables =
+            [("GROUP", group), ("HOST1", &first), ("HOST2", &second), ("HOST3", &third)];
         guide.run_block(group, ("Create keys", 0), &variables);
     }
     guide.run_block("m1", CREATE_MEMBER_KEYS, &[("MEMBER", "m1")]);
