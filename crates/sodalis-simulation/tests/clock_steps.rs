@@ -379,3 +379,20 @@ fn three_of_four_groups_resume_after_a_restart_although_one_has_wrong_clocks() {
     let offsets_millis = [-15_000, -2_000, 2_000, 15_000];
     offsets_millis.into_par_iter().for_each(|it| check_restart_with_offsets(&[0, 0, it]));
 }
+
+#[test]
+fn group_that_returns_to_a_running_one_fails_the_epochs_of_its_outage_at_once() {
+    check_cluster(5, async |cluster| {
+        cluster.sleep_until_offset(5_000).await;
+        cluster.nodes.b.iter().chain(&cluster.nodes.c).for_each(|node| node.kill_process());
+        sleep(Duration::from_secs(120)).await;
+        cluster.nodes.b.iter().for_each(Machine::start_process);
+        let epoch = cluster.get_current_epoch();
+        sleep(Duration::from_secs(35)).await;
+        let last_epoch = cluster.list_results(&cluster.gateways[0]).pop().unwrap().epoch;
+        assert!(last_epoch >= epoch, "the ledger ends at {last_epoch}, expected {epoch}");
+        cluster.nodes.c.iter().for_each(Machine::start_process);
+        let epoch = cluster.get_current_epoch();
+        epoch + 3..epoch + 5
+    });
+}

@@ -228,7 +228,8 @@ impl TimeEstimator {
                 .filter(|it| is_recent(it))
                 .map(ClockSample::get_midpoint_millis)
         });
-        let is_refuted = running_times.max().is_some_and(|time| !is_reached(time));
+        let running_millis = running_times.max();
+        let is_refuted = running_millis.is_some_and(|time| !is_reached(time));
         let max_lag_millis = if is_starting_node && !ledger.has_spare && !is_refuted {
             MAX_START_LAG_MILLIS
         } else {
@@ -248,10 +249,13 @@ impl TimeEstimator {
 
         if self.phase != Phase::Confirmed {
             // Two groups that start with clocks ahead look like two that return from an outage. They
-            // are believed once the process has run for as long as that outage lasted.
+            // are believed once the process has run for as long as that outage lasted, or if one of them
+            // has kept running.
             let waited_millis =
                 ledger.next_close_millis.saturating_add(2 * self.get_uptime_millis());
-            has_quorum || !is_refuted && (is_reached(previous_millis) || is_reached(waited_millis))
+            has_quorum
+                || running_millis.is_some_and(is_near)
+                || !is_refuted && (is_reached(previous_millis) || is_reached(waited_millis))
         } else if self.exceeds_baseline(millis, ledger) && !has_quorum {
             false
         } else if millis.abs_diff(previous_millis) <= MAX_CORRECTION_MILLIS {
