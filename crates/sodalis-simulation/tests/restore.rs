@@ -217,6 +217,30 @@ fn operators_continue_without_a_gateway_that_they_name() {
     });
 }
 
+/// A known issue: the operators have given that gateway up, and no other process knows its results.
+#[test]
+#[should_panic(expected = "the checkpoint failed a published epoch")]
+fn checkpoint_keeps_the_results_of_an_ignored_gateway() {
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 6, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        let backup = back_up_ledger(&cluster.nodes.a[0]);
+        cluster.wait_for_result(FIRST_EPOCH + 3).await;
+        cluster.gateways[0].cut_power();
+        let machines = [&list_nodes(&cluster, &GroupSet::THREE), &cluster.gateways[1..]].concat();
+        machines.iter().for_each(|machine| restore_ledger(machine, &backup));
+        machines.iter().for_each(Machine::start_process);
+        let ignored_members = [cluster.gateways[0].identity.name.clone()].into();
+        let request = ProposeCheckpoint { ignored_members, ..Default::default() };
+        cluster.recover_ledger(&GroupSet::THREE, request).await;
+        let ledger = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_ledger().clone();
+        let entry = ledger.read_entry(FIRST_EPOCH + 3).await.unwrap().unwrap();
+        let is_unchanged = entry.outcome.get_status() == Status::Published;
+        assert!(is_unchanged, "the checkpoint failed a published epoch");
+    });
+}
+
 /// Group c endorses the failure of published epochs, as a faulty group that claims the newest
 /// ledger would.
 #[test]
@@ -578,6 +602,33 @@ fn consortium_with_old_disks_changes_no_result_while_its_gateways_are_down() {
         sleep(Duration::from_secs(40)).await;
         let results = cluster.list_results(&cluster.gateways[0]);
         assert!(results.len() > expected.len(), "the groups signed an epoch again");
+    });
+}
+
+/// The nodes of release 0.4.0 answer only the calls that it has recorded or listed.
+#[test]
+fn joint_restart_needs_no_call_that_release_0_4_0_lacks() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.4.0/messages");
+    let read_file = |name| std::fs::read_to_string(format!("{directory}/{name}")).unwrap();
+    let known_methods = ["messages.jsonl", "unrecorded.txt"].map(read_file).concat();
+    run_simulation(0, async |world| {
+        let shape = ClusterShape { learner_count: 5, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH + 1).await;
+        world.set_interceptor(move |envelope, _| match known_methods.contains(envelope.method) {
+            true => Duration::ZERO,
+            false => Duration::from_secs(3600),
+        });
+        cluster.sleep_until_offset(-2_000).await;
+        let fenced_epoch = cluster.get_current_epoch();
+        for node in list_nodes(&cluster, &GroupSet::THREE) {
+            node.cut_power();
+            node.start_process();
+        }
+        sleep(Duration::from_secs(20)).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        let last = results.last().unwrap();
+        assert_eq!((last.epoch, last.status), (fenced_epoch + 1, Status::Published));
     });
 }
 

@@ -34,10 +34,13 @@ pub async fn receive_founding(
 
 async fn found_group(context: &NodeContext) -> Result<(), CallError> {
     let head = context.ledger.get_head();
-    if context.get_current_state()?.get_recovery().is_logged(head.next_epoch) {
-        return Ok(());
-    }
-    if head != context.get_consortium().get_genesis() {
+    let state = context.get_current_state()?;
+    if state.get_recovery().is_logged(head.next_epoch) {
+        // After a restart, only this statement tells a new consortium from an early snapshot.
+        if !state.get_fence().covers(head.next_epoch) || context.ledger.has_published_entry() {
+            return Ok(());
+        }
+    } else if head != context.get_consortium().get_genesis() {
         return Err(CallError::Invalid(format!(
             "the consortium is not new: it has results before epoch {}. This group joins it once \
              the other groups have finalized the closed epochs, or after `sodalis recovery`",

@@ -150,7 +150,7 @@ async fn apply_checkpoint(
     Ok(())
 }
 
-async fn query_nodes(context: &NodeContext, group: GroupId) -> Vec<NodeReport> {
+pub(super) async fn query_nodes(context: &NodeContext, group: GroupId) -> Vec<NodeReport> {
     let peers = context.list_live_peers(group);
     let query_node = |peer| context.client.call_rpc(peer, &QueryRecovery, QUERY_TIMEOUT);
     join_all(peers.iter().map(query_node)).await.into_iter().flatten().collect()

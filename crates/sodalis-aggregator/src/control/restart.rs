@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::ledger_sync::list_other_nodes;
+use super::recovery::query_nodes;
 use crate::context::NodeContext;
 
 /// A gateway that connects later may not finish its upload within the first wait for the ledger.
@@ -109,7 +110,8 @@ pub async fn collect_final_entries(
             if has_witnesses.is_err() {
                 tracing::warn!(
                     "several groups have restarted, so the epochs before that stay open until \
-                     min_contributors gateways are connected"
+                     min_contributors gateways are connected; a consortium that has never \
+                     published a result also continues after `sodalis group init`"
                 );
                 wait_for_witnesses(&context).await;
                 wait_until_current().await;
@@ -124,13 +126,13 @@ pub async fn collect_final_entries(
 
 /// Waits for running processes that would have the results which this group's disks may lack.
 async fn wait_for_witnesses(context: &NodeContext) {
-    // A consortium that has published nothing must start without gateways.
-    if context.ledger.has_published_entry() {
-        tokio::select! {
-            biased;
-            () = wait_for_unfenced_groups(context) => {}
-            () = wait_for_gateways(context) => {}
-        }
+    // A new consortium must start without gateways. Its disks cannot prove that it still is new.
+    let is_founded = |state: &GroupState| state.get_recovery().is_founded_since_restart();
+    tokio::select! {
+        biased;
+        () = context.wait_for_state(|state| is_founded(state).then_some(())) => {}
+        () = wait_for_unfenced_groups(context) => {}
+        () = wait_for_gateways(context) => {}
     }
 }
 
@@ -158,14 +160,12 @@ async fn wait_for_unfenced_groups(context: &NodeContext) {
 
 /// No epoch is published with fewer gateways, so the wait delays only failed and withheld ones.
 async fn wait_for_gateways(context: &NodeContext) {
-    let NodeContext { ledger, client, .. } = context;
     let mut members = BTreeSet::new();
     loop {
-        let mut peers = context.list_live_peers(context.group);
-        peers.retain(|peer| peer.address != context.address);
-        members.append(&mut ledger.query_polling_members(client, &peers).await);
+        let reports = query_nodes(context, context.group).await;
+        members.extend(reports.into_iter().flat_map(|(_, epochs)| epochs.into_keys()));
         let consortium = context.get_consortium();
-        let configuration = consortium.get_configuration(ledger.get_head().next_epoch);
+        let configuration = consortium.get_configuration(context.ledger.get_head().next_epoch);
         if members.len() >= configuration.min_contributors {
             return;
         }

@@ -26,6 +26,9 @@ pub struct RecoveryState {
     log_start_epoch: Epoch,
     suspension_end_epoch: Epoch,
     accepted_checkpoint: Option<Arc<Checkpoint>>,
+    /// It only spares the group a wait, so a snapshot of release 0.4.0 may lack it.
+    #[serde(default)]
+    is_founded_since_restart: bool,
 }
 
 const UNKNOWN_EPOCH: Epoch = Epoch(u64::MAX);
@@ -33,6 +36,7 @@ const UNKNOWN_EPOCH: Epoch = Epoch(u64::MAX);
 impl RecoveryState {
     /// Dates a new log by the end of its first fence. `record` has been applied to `fence`.
     pub(crate) fn observe_fence(&mut self, record: FenceRecord, fence: &Fence) {
+        self.is_founded_since_restart &= !matches!(record, FenceRecord::Begin { .. });
         if matches!(record, FenceRecord::Begin { is_state_empty: true, .. })
             || self.log_start_epoch == UNKNOWN_EPOCH
         {
@@ -45,6 +49,11 @@ impl RecoveryState {
         epoch >= self.log_start_epoch
     }
 
+    /// Returns whether the operator has declared the consortium new since the group last started.
+    pub fn is_founded_since_restart(&self) -> bool {
+        self.is_founded_since_restart
+    }
+
     pub fn has_accepted(&self, checkpoint: &Checkpoint) -> bool {
         self.accepted_checkpoint.as_deref() == Some(checkpoint)
     }
@@ -53,7 +62,10 @@ impl RecoveryState {
 impl GroupState {
     pub(crate) fn apply_recovery_record(&mut self, record: RecoveryRecord) {
         match record {
-            RecoveryRecord::Found => self.recovery.log_start_epoch = Epoch(0),
+            RecoveryRecord::Found => {
+                self.recovery.log_start_epoch = Epoch(0);
+                self.recovery.is_founded_since_restart = true;
+            }
             RecoveryRecord::Suspend { end_epoch } if !self.is_suspended() => {
                 self.recovery.suspension_end_epoch = end_epoch;
             }

@@ -8,7 +8,8 @@ use sodalis_protocol::agreement::Value;
 use sodalis_protocol::config::{Approvals, Operator, Proposal};
 use sodalis_protocol::epoch::Record;
 use sodalis_protocol::ledger::{
-    AbortReason, Entry, EntryError, EpochResult, Outcome, UnsignedEntry,
+    AbortReason, Decision, Endorsement, Entry, EntryApproval, EntryError, EpochResult, Outcome,
+    UnsignedEntry,
 };
 use sodalis_protocol::recovery::{
     CertifiedOutcome, Checkpoint, CheckpointError, RecoveryRecord, RecoveryReport,
@@ -19,7 +20,7 @@ use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, Party, SigningKey};
 
 use crate::group::{
     FIRST, Group, create_groups, exchange_statement_sets, exchange_until, finish_first_epoch,
-    has_first_approval,
+    has_first_approval, has_first_endorsement, has_first_manifest,
 };
 use crate::restarts::restart_with_empty_log;
 
@@ -167,6 +168,30 @@ fn handover_keeps_the_result_that_the_lost_group_may_have_published() {
     assert!(error.contains("the new operator of group c has not signed"), "{error}");
 }
 
+/// A known issue: a process without the checkpoint cannot tell this from an outage of group a.
+#[test]
+#[should_panic(expected = "a second entry is valid")]
+fn replaced_group_and_a_dishonest_operator_sign_no_entry_beside_the_handover() {
+    let consortium = TestConsortium::new(5).consortium;
+    let proposal = Some(create_handover(&consortium));
+    let handover = Checkpoint { proposal, ..create_failures(&consortium, FIRST + 1) };
+    let entry =
+        sign_entries(&handover, &[A, B].map(get_operator_key), &consortium).unwrap().remove(0);
+    let unsigned = UnsignedEntry::new(FIRST, entry.previous_hash, Outcome::Failed, None);
+    let (epoch, entry_hash, decision) =
+        (FIRST, unsigned.hash, Decision::Abort(AbortReason::Timeout));
+    let get_keyring = |group| TestConsortium::get_keyring(&Party::Group(group));
+    let signatures = [B, C].map(|group| {
+        let approval = EntryApproval { epoch, group, entry_hash };
+        (group, get_keyring(group).sign_statement(approval, &consortium).unwrap().signature)
+    });
+    let abort =
+        get_keyring(C).sign_statement(Endorsement { epoch, group: C, decision }, &consortium);
+    let rival = unsigned.into_entry(signatures.into(), vec![abort.unwrap()]);
+    assert_ne!(rival.hash, entry.hash);
+    assert!(rival.verify_signatures(&consortium).is_err(), "a second entry is valid");
+}
+
 #[test]
 fn two_operators_sign_a_second_checkpoint_only_until_the_successor_starts() {
     let mut history = Consortium::clone(&TestConsortium::new(5).consortium);
@@ -303,6 +328,33 @@ fn group_without_a_log_and_a_faulty_one_cannot_fail_a_signed_result() {
     let approvals = [&groups[2].sign_state(), &honest_set]
         .map(|set| set.epochs[&FIRST].approval.as_ref().unwrap().entry_hash);
     assert_eq!(approvals[0], approvals[1]);
+}
+
+/// A known issue: group c cannot tell this from its return during an evaluation. It is cut off from
+/// group a after its vote for the manifest, and the faulty group b has two states.
+#[test]
+#[should_panic(expected = "the epoch has two entries")]
+fn group_without_a_log_and_a_faulty_one_complete_no_result_for_a_failed_epoch() {
+    let mut groups = create_groups::<3>();
+    let close_millis = groups[0].consortium.get_close_millis(FIRST);
+    let round_count =
+        exchange_until(&mut create_groups::<3>(), close_millis + 5_000, has_first_manifest);
+    exchange_statement_sets(&mut groups, round_count - 1, close_millis + 5_000);
+    let [mut honest, mut faulty, isolated] = groups;
+    for group in [&mut honest, &mut faulty] {
+        group.receive_statement_set(C, &isolated.sign_state()).unwrap();
+    }
+    let mut endorsing_groups = [honest, faulty];
+    exchange_until(&mut endorsing_groups, close_millis + 5_000, has_first_endorsement);
+    let mut aborting_groups = [Group::new(B), isolated];
+    let failure = finish_first_epoch(&mut aborting_groups, close_millis + 20_000);
+    assert_eq!(failure.outcome, Outcome::Failed);
+    let ([honest, faulty], [_, mut restored]) = (endorsing_groups, aborting_groups);
+    restart_with_empty_log(&mut restored);
+    let mut groups = [honest, faulty, restored];
+    exchange_statement_sets(&mut groups, 40, close_millis + 25_000);
+    let second = groups[0].state.get_final_epochs().get(&FIRST);
+    assert!(second.is_none_or(|it| it.entry.hash == failure.hash), "the epoch has two entries");
 }
 
 #[test]

@@ -73,6 +73,64 @@ fn empty_groups_change_no_result_while_the_gateways_are_down() {
     }
 }
 
+/// Returns once the groups have failed or withheld an epoch without any gateway.
+async fn start_without_gateways(world: &World) -> Cluster {
+    let cluster = Cluster::start_machines(world, ClusterShape::SMALLEST);
+    cluster.gateways.iter().for_each(|gateway| gateway.cut_power());
+    sleep(Duration::from_secs(40)).await;
+    assert!(get_next_epoch(&cluster) > FIRST_EPOCH);
+    cluster
+}
+
+fn get_next_epoch(cluster: &Cluster) -> Epoch {
+    cluster.find_node(&cluster.nodes.a[0]).unwrap().get_ledger().get_head().next_epoch
+}
+
+#[test]
+fn snapshots_without_a_published_result_change_no_result_while_the_gateways_are_down() {
+    for groups in [GroupSet::THREE, GroupSet::FOUR] {
+        run_simulation(0, async |world| {
+            world.set_groups(groups);
+            let cluster = start_without_gateways(&world).await;
+            let (nodes, next_epoch) = (list_nodes(&cluster, &groups), get_next_epoch(&cluster));
+            let snapshots =
+                Vec::from_iter(nodes.iter().map(|it| it.file_system.lock().take_backup()));
+            cluster.gateways.iter().for_each(Machine::start_process);
+            check_continuation(&cluster, &cluster.gateways[0], &[]).await;
+            let expected = cluster.list_results(&cluster.gateways[0]);
+            world.list_machines().iter().for_each(|machine| machine.cut_power());
+            for (node, snapshot) in nodes.iter().zip(snapshots) {
+                *node.file_system.lock() = snapshot;
+                node.start_process();
+            }
+            sleep(Duration::from_secs(60)).await;
+            assert!(get_next_epoch(&cluster) <= next_epoch, "the groups signed an epoch again");
+            cluster.gateways.iter().for_each(Machine::start_process);
+            sleep(Duration::from_secs(30)).await;
+            check_continuation(&cluster, &cluster.gateways[0], &expected).await;
+        });
+    }
+}
+
+#[test]
+fn new_consortium_that_restarts_without_gateways_continues_once_it_is_founded_again() {
+    run_simulation(0, async |world| {
+        let cluster = start_without_gateways(&world).await;
+        for node in list_nodes(&cluster, &cluster.groups) {
+            node.cut_power();
+            node.start_process();
+        }
+        sleep(Duration::from_secs(40)).await;
+        let stalled_epoch = get_next_epoch(&cluster);
+        assert!(stalled_epoch + 3 < cluster.get_current_epoch());
+        for &group in &cluster.groups[..] {
+            cluster.call_as_operator(group, FoundGroup).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        assert!(get_next_epoch(&cluster) > stalled_epoch + 3);
+    });
+}
+
 /// A known issue: the groups see exactly what they see in a new consortium.
 #[test]
 #[should_panic(expected = "the groups signed an epoch again")]
