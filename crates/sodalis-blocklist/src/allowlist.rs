@@ -1,6 +1,7 @@
 //! The allowlist that operators change while the gateway runs.
 
 use std::cmp::Reverse;
+use std::fmt;
 use std::net::IpAddr;
 
 use anyhow::{Context, bail, ensure};
@@ -13,6 +14,8 @@ use crate::canonicalize_prefix;
 
 /// In the data directory.
 pub const ALLOWLIST_FILE: &str = "allowlist-v1.json";
+/// Beside it, for the case that it is damaged.
+const COPY_FILE: &str = "allowlist-copy-v1.json";
 /// Format 1 is the array of the entries, without a checksum.
 const FORMAT: u32 = 2;
 const MAX_REASON_LENGTH: usize = 500;
@@ -33,6 +36,15 @@ pub struct AllowlistEntry {
 struct AllowlistFile<E> {
     format: u32,
     entries: E,
+}
+
+#[derive(Debug)]
+struct UnknownFormat(u32);
+
+impl fmt::Display for UnknownFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "its format is {}, expected {FORMAT}", self.0)
+    }
 }
 
 /// The body of `POST /v1/allowlist`.
@@ -79,38 +91,78 @@ impl AllowlistEntry {
 
 /// Fails on a damaged file, because an empty allowlist would block what the operator protected.
 pub fn read_allowlist(disk: &dyn Disk) -> anyhow::Result<Vec<AllowlistEntry>> {
-    let read_entries = || match ignore_not_found(disk.read_file(ALLOWLIST_FILE))? {
-        Some(bytes) if is_format_1(&bytes) => Ok(serde_json::from_slice(&bytes)?),
+    Ok(read_entries(disk, ALLOWLIST_FILE)?.unwrap_or_default())
+}
+
+/// Returns `None` if the file is absent.
+fn read_entries(disk: &dyn Disk, path: &str) -> anyhow::Result<Option<Vec<AllowlistEntry>>> {
+    let decode_entries = || match ignore_not_found(disk.read_file(path))? {
+        Some(bytes) if is_format_1(&bytes) => Ok(Some(serde_json::from_slice(&bytes)?)),
         Some(bytes) => {
             let AllowlistFile { format, entries } = decode_json_file(&bytes)?;
-            ensure!(format == FORMAT, "its format is {format}, expected {FORMAT}");
-            Ok(entries)
+            ensure!(format == FORMAT, UnknownFormat(format));
+            Ok(Some(entries))
         }
-        None => Ok(Vec::new()),
+        None => Ok(None),
     };
-    let mut entries: Vec<AllowlistEntry> = read_entries()
-        .with_context(|| format!("cannot read {ALLOWLIST_FILE} in the data directory"))?;
+    let entries: Option<Vec<AllowlistEntry>> =
+        decode_entries().with_context(|| format!("cannot read {path} in the data directory"))?;
+    let Some(mut entries) = entries else { return Ok(None) };
     entries.iter_mut().for_each(|entry| entry.prefix = canonicalize_prefix(entry.prefix));
     // Format 1 can hold a prefix and its IPv4-mapped form.
     entries.sort_by_key(|entry| (entry.prefix, Reverse(entry.expires.unwrap_or(Timestamp::MAX))));
     entries.dedup_by_key(|entry| entry.prefix);
-    Ok(entries)
+    Ok(Some(entries))
 }
 
 fn is_format_1(bytes: &[u8]) -> bool {
     bytes.trim_ascii_start().starts_with(b"[")
 }
 
-/// Rewrites a file of format 1, so that later damage is detected.
-pub fn migrate_allowlist(disk: &dyn Disk) -> anyhow::Result<()> {
-    if ignore_not_found(disk.read_file(ALLOWLIST_FILE))?.is_some_and(|bytes| is_format_1(&bytes)) {
-        write_allowlist(disk, &read_allowlist(disk)?)?;
+/// Like [`read_allowlist`], but takes the copy in place of a damaged file. It then also returns the damage.
+pub fn recover_allowlist(
+    disk: &dyn Disk,
+) -> anyhow::Result<(Vec<AllowlistEntry>, Option<anyhow::Error>)> {
+    match read_allowlist(disk) {
+        Ok(entries) => Ok((entries, None)),
+        Err(error) => match read_entries(disk, COPY_FILE) {
+            Ok(Some(entries)) if !error.is::<UnknownFormat>() => Ok((entries, Some(error))),
+            _ => Err(error),
+        },
     }
-    Ok(())
+}
+
+/// Gives both files the `entries` from [`recover_allowlist`], with a checksum.
+pub fn repair_allowlist(disk: &dyn Disk, entries: &[AllowlistEntry]) -> std::io::Result<()> {
+    let is_copy_current =
+        read_entries(disk, COPY_FILE).is_ok_and(|it| it.as_deref() == Some(entries));
+    let bytes = ignore_not_found(disk.read_file(ALLOWLIST_FILE));
+    let is_absent = matches!(bytes, Ok(None));
+    if is_absent || !is_copy_current {
+        // On a full disk, an outdated copy must not stay.
+        ignore_not_found(disk.remove_file(COPY_FILE))?;
+    }
+    if bytes.ok().flatten().is_some_and(|it| is_format_1(&it)) || read_allowlist(disk).is_err() {
+        write_allowlist(disk, entries)?;
+    }
+    if is_absent || is_copy_current { Ok(()) } else { write_entries(disk, COPY_FILE, entries) }
+}
+
+/// The copy comes first, so that a change that fails has normally no effect after a restart.
+pub fn write_allowlist_with_copy(
+    disk: &dyn Disk,
+    entries: &[AllowlistEntry],
+) -> std::io::Result<()> {
+    write_entries(disk, COPY_FILE, entries)?;
+    write_allowlist(disk, entries)
 }
 
 pub fn write_allowlist(disk: &dyn Disk, entries: &[AllowlistEntry]) -> std::io::Result<()> {
-    write_json_file(disk, ALLOWLIST_FILE, &AllowlistFile { format: FORMAT, entries })
+    write_entries(disk, ALLOWLIST_FILE, entries)
+}
+
+fn write_entries(disk: &dyn Disk, path: &str, entries: &[AllowlistEntry]) -> std::io::Result<()> {
+    write_json_file(disk, path, &AllowlistFile { format: FORMAT, entries })
 }
 
 #[cfg(test)]
@@ -137,6 +189,37 @@ mod tests {
             disk.write_file(ALLOWLIST_FILE, &[&serde_json::to_vec(&entries).unwrap()]).unwrap();
             assert_eq!(read_allowlist(&disk).unwrap(), [create_entry("45.1.1.0/24", expected)]);
         }
+    }
+
+    #[test]
+    fn copy_follows_a_file_that_is_replaced_or_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open_directory(directory.path()).unwrap();
+        let [old_entries, new_entries] = ["45.1.1.7", "45.1.1.8"].map(|prefix| {
+            let (prefix, reason) = (prefix.to_owned(), "customer".to_owned());
+            let request = AllowlistRequest { prefix, reason, expires_in_seconds: None };
+            vec![AllowlistEntry::from_request(request, Timestamp::UNIX_EPOCH).unwrap()]
+        });
+        let start_gateway = || {
+            let (entries, _) = recover_allowlist(&disk).ok()?;
+            repair_allowlist(&disk, &entries).unwrap();
+            Some(entries)
+        };
+        let damage_file = |path| disk.write_file(path, &[&[0; 100]]).unwrap();
+        write_allowlist_with_copy(&disk, &old_entries).unwrap();
+        write_allowlist(&disk, &new_entries).unwrap();
+        assert_eq!(start_gateway().unwrap(), new_entries);
+        for path in [ALLOWLIST_FILE, COPY_FILE, ALLOWLIST_FILE] {
+            damage_file(path);
+            assert_eq!(start_gateway().unwrap(), new_entries, "path={path}");
+        }
+        let later_file = AllowlistFile { format: FORMAT + 1, entries: &old_entries };
+        write_json_file(&disk, ALLOWLIST_FILE, &later_file).unwrap();
+        assert_eq!(start_gateway(), None);
+        disk.remove_file(ALLOWLIST_FILE).unwrap();
+        assert_eq!(start_gateway().unwrap(), []);
+        damage_file(ALLOWLIST_FILE);
+        assert_eq!(start_gateway(), None);
     }
 
     #[test]

@@ -15,8 +15,9 @@ mod snapshot;
 mod sorted;
 
 pub use allowlist::{
-    ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, migrate_allowlist,
-    parse_prefix, read_allowlist, write_allowlist,
+    ALLOWLIST_FILE, AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, parse_prefix,
+    read_allowlist, recover_allowlist, repair_allowlist, write_allowlist,
+    write_allowlist_with_copy,
 };
 pub use enrichment::{Asn, Country, Enrichment, EnrichmentSettings, Origin};
 pub use evidence::{Action, Evidence};

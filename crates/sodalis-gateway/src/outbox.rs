@@ -288,6 +288,12 @@ impl Outbox {
         (!records.is_empty() || !undeleted_shares.is_empty()).then(|| last_error.clone())
     }
 
+    /// Returns why the record of `epoch` is in memory only. Does not block.
+    pub fn find_record_error(&self, epoch: Epoch) -> Option<String> {
+        let FailedChanges { records, last_error, .. } = &*self.failed_changes.lock();
+        records.contains_key(&epoch).then(|| last_error.clone())
+    }
+
     pub fn retry_failed_changes(&self) -> io::Result<()> {
         let epochs = self.failed_changes.lock().undeleted_shares.clone();
         let deletion = epochs.into_iter().try_for_each(|epoch| self.remove_submission(epoch));

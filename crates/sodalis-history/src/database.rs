@@ -2,37 +2,42 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use redb::{ReadTransaction, ReadableDatabase, WriteTransaction};
 use sodalis_host::{Disk, is_database_corruption};
+use sodalis_protocol::config::Timing;
 use tokio::sync::watch;
 
 use crate::SNAPSHOT_FILE;
 use crate::migration::migrate_database;
+use crate::salvage::{SALVAGED_PATH, salvage_database};
 use crate::tables::{
     CACHE_BYTES, FORMAT_KEY, FORMAT_VERSION, METADATA, read_metadata, write_metadata,
 };
 
 pub(crate) const PATH: &str = "events-v1.redb";
-const COMMIT_COUNT_KEY: &str = "commit count";
+pub(crate) const COMMIT_COUNT_KEY: &str = "commit count";
 
 pub(crate) struct Database {
     pub disk: Arc<dyn Disk>,
+    timing: Timing,
+    retention: Duration,
     handle: RwLock<Option<redb::Database>>,
     /// The highest value of [`COMMIT_COUNT_KEY`] in the file in use.
     commit_count: AtomicU64,
-    /// How often a file that was in use has been replaced by an empty or older one.
+    /// How often a file that was in use has been replaced by an empty, salvaged or older one.
     pub generation: watch::Sender<u64>,
     /// Set at such a replacement, until the new file has the current blocklist.
     pub is_rebuilding: AtomicBool,
 }
 
 impl Database {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
         let (handle, commit_count, generation, is_rebuilding) = Default::default();
-        Self { disk, handle, commit_count, generation, is_rebuilding }
+        Self { disk, timing, retention, handle, commit_count, generation, is_rebuilding }
     }
 
     pub fn read_snapshot<T>(&self, read: impl FnOnce(&ReadTransaction) -> Result<T>) -> Result<T> {
@@ -85,15 +90,17 @@ impl Database {
     }
 
     fn open_or_replace(&self) -> Result<redb::Database> {
-        let file_names = self.disk.list_directory("")?;
-        let has_file = |name: &str| file_names.iter().any(|other| other == name);
-        if has_file(SNAPSHOT_FILE) && !has_file(PATH) {
-            self.disk.rename_file(SNAPSHOT_FILE, PATH)?;
-        }
+        self.install_replacement(&[SALVAGED_PATH, SNAPSHOT_FILE])?;
         let database = match self.open_file() {
             Err(error) if is_database_corruption(&error) => {
                 tracing::error!(%error, "{PATH} is corrupt; moving it to {PATH}.corrupt");
+                salvage_database(&*self.disk, self.timing, self.retention).context(
+                    "it is corrupt, and its intact rows cannot be copied; free as much disk space \
+                     as it has, or move it away to discard them",
+                )?;
                 self.disk.rename_file(PATH, &format!("{PATH}.corrupt"))?;
+                self.disk.sync_path("")?;
+                self.install_replacement(&[SALVAGED_PATH])?;
                 self.open_file()?
             }
             result => result?,
@@ -107,6 +114,16 @@ impl Database {
             self.generation.send_modify(|generation| *generation += 1);
         }
         Ok(database)
+    }
+
+    /// Renames the first of `paths` that exists to [`PATH`], if that is absent.
+    fn install_replacement(&self, paths: &[&str]) -> Result<()> {
+        let file_names = self.disk.list_directory("")?;
+        let has_file = |name: &str| file_names.iter().any(|other| other == name);
+        match paths.iter().find(|path| has_file(path)) {
+            Some(path) if !has_file(PATH) => Ok(self.disk.rename_file(path, PATH)?),
+            _ => Ok(()),
+        }
     }
 
     fn open_file(&self) -> Result<redb::Database, redb::Error> {

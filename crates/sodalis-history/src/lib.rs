@@ -12,6 +12,7 @@ mod events;
 mod migration;
 mod misp_feed;
 mod own_reports;
+mod salvage;
 mod saved_snapshot;
 mod snapshot;
 mod store;
@@ -27,8 +28,8 @@ pub use addresses::{
     Releases,
 };
 pub use events::{
-    Change, ConsumerSet, Event, EventBatch, EventCursor, EventId, EventLog, EventType, OwnFlood,
-    OwnFloodUpdate, RemovalReason,
+    Change, ConsumerSet, Event, EventBatch, EventCursor, EventId, EventLog, EventType,
+    LineChecksums, OwnFlood, OwnFloodUpdate, RemovalReason,
 };
 pub use own_reports::{ListValue, OwnReports};
 pub use saved_snapshot::{PreviousSnapshot, REPLACED_SNAPSHOT_DIRECTORY};

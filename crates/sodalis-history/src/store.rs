@@ -1,6 +1,7 @@
 //! The store, and the one function through which results change it.
 
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -75,7 +76,7 @@ impl Store {
     pub const FILE_NAME: &str = crate::database::PATH;
 
     pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
-        let database = Arc::new(Database::new(disk));
+        let database = Arc::new(Database::new(disk, timing, retention));
         Self {
             events: EventLog { database: database.clone(), assignment_lock: Mutex::default() },
             addresses: AddressIndex::new(database.clone(), timing, retention),
@@ -91,7 +92,7 @@ impl Store {
     pub fn load_position(&self) -> Result<Position> {
         self.use_tracker(|tracker, generation| {
             self.addresses.discard_pending_rows()?;
-            self.trends.discard_pending_totals();
+            self.trends.load_end_epoch()?;
             Ok(Position::new(tracker, generation))
         })
     }
@@ -185,24 +186,40 @@ impl Store {
 
     /// Records that events after the last one may have been served and lost, if `is_loss_suspected`
     /// or if the file is a copy. A copy has another `creation_time` than the stored one.
+    ///
+    /// Otherwise it returns the period of such events, for [`Self::record_loss`].
     pub fn check_for_loss(
         &self,
         is_loss_suspected: bool,
         creation_time: Option<Timestamp>,
         now: Timestamp,
-    ) -> Result<()> {
+    ) -> Result<Option<Range<Timestamp>>> {
         self.use_tracker(|tracker, generation| {
+            let mut period = Some(tracker.get_loss_start()..now);
             let stored_time: Option<Timestamp> = self
                 .database
                 .read_snapshot(|snapshot| read_metadata(snapshot, CREATION_TIME_KEY))?;
             if is_loss_suspected || (stored_time.is_some() && stored_time != creation_time) {
                 tracing::warn!("the event log may lack events that were served");
                 tracker.mark_loss(now);
+                period = None;
             } else if stored_time == creation_time {
-                return Ok(());
+                return Ok(period);
             }
             self.commit_in_generation(generation, |transaction| {
                 write_metadata(transaction, CREATION_TIME_KEY, &creation_time)?;
+                tracker.write_changes(transaction, Timestamp::MIN)
+            })?;
+            Ok(period)
+        })
+    }
+
+    /// Records a loss that has shown only after [`Self::check_for_loss`].
+    pub fn record_loss(&self, period: Range<Timestamp>, now: Timestamp) -> Result<()> {
+        self.use_tracker(|tracker, generation| {
+            tracing::warn!("the event log may lack events that were served");
+            tracker.mark_lost_period(period, now);
+            self.commit_in_generation(generation, |transaction| {
                 tracker.write_changes(transaction, Timestamp::MIN)
             })
         })

@@ -2,12 +2,13 @@
 //! every snapshot.
 
 use anyhow::{Result, ensure};
-use redb::{Key, ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Key, ReadTransaction, ReadableTable, TableDefinition, TableHandle, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::EventId;
 use crate::encodings::CheckedEncoding;
+use crate::salvage::FixedWidths;
 
 pub(crate) const CACHE_BYTES: usize = 16 << 20;
 
@@ -69,6 +70,8 @@ type RowVisitor<'a> = dyn FnMut([&[u8]; 2]) -> Result<()> + 'a;
 
 /// A table whose keys and values are handled as bytes.
 pub trait UntypedTable {
+    fn get_name(&self) -> &str;
+    fn get_widths(&self) -> FixedWidths;
     fn exists_in(&self, snapshot: &ReadTransaction) -> bool;
     fn create_table(&self, transaction: &WriteTransaction) -> Result<()>;
     fn visit_rows(&self, snapshot: &ReadTransaction, visit: &mut RowVisitor) -> Result<()>;
@@ -80,6 +83,14 @@ where
     K: Key + CheckedEncoding + 'static,
     V: CheckedEncoding + 'static,
 {
+    fn get_name(&self) -> &str {
+        self.name()
+    }
+
+    fn get_widths(&self) -> FixedWidths {
+        [K::fixed_width(), V::fixed_width()]
+    }
+
     fn exists_in(&self, snapshot: &ReadTransaction) -> bool {
         snapshot.open_table(*self).is_ok()
     }

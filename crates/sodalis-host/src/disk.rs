@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::checked_file::CheckedFile;
@@ -22,6 +22,9 @@ pub trait Disk: Send + Sync + 'static {
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
 
     fn read_file(&self, path: &str) -> io::Result<Vec<u8>>;
+
+    /// Fills `output` from `offset` on, and fails if the file ends earlier.
+    fn read_file_at(&self, path: &str, offset: u64, output: &mut [u8]) -> io::Result<()>;
 
     fn read_file_size(&self, path: &str) -> io::Result<u64>;
 
@@ -160,6 +163,10 @@ impl Disk for SystemDisk {
 
     fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
         fs::read(self.root.join(path))
+    }
+
+    fn read_file_at(&self, path: &str, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        File::open(self.root.join(path))?.read_exact_at(output, offset)
     }
 
     fn read_file_size(&self, path: &str) -> io::Result<u64> {

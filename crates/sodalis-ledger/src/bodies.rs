@@ -42,7 +42,7 @@ impl BodyId {
         hash_content(body).is_ok_and(|hash| hash == self.hash)
     }
 
-    fn get_path(&self) -> String {
+    pub(crate) fn get_path(&self) -> String {
         format!("{DIRECTORY}/{}-{}", self.epoch, self.hash)
     }
 

@@ -24,7 +24,7 @@ pub enum DownloadError {
     Ledger(#[from] LedgerError),
     #[error("cannot store the results: {0}")]
     Write(String),
-    #[error("{0}")]
+    #[error("{0}; keep this directory, and continue with a new one")]
     Contradiction(String),
     #[error(
         "no progress for {STALL_TIMEOUT:?} at epoch {next_epoch}, with {missing_count} bodies missing"

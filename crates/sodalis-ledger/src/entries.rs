@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
 use redb::{
     Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition,
     WriteTransaction,
 };
-use sodalis_host::Disk;
+use sodalis_host::{Disk, ignore_not_found};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{decode_value, encode_value};
 use sodalis_protocol::{Consortium, Digest, Epoch};
@@ -56,6 +57,14 @@ impl EntryStore {
             }
             result => result,
         }
+    }
+
+    /// Fails for an absent or corrupt database, and leaves it in place.
+    pub fn read_summary(disk: &dyn Disk, fingerprint: Digest) -> Result<StoreSummary, LedgerError> {
+        if ignore_not_found(disk.read_file_size(DATABASE_PATH))?.unwrap_or(0) == 0 {
+            return Err(io::Error::other(format!("{DATABASE_PATH} is absent or empty")).into());
+        }
+        Ok(Self::open_checked(disk, fingerprint)?.1)
     }
 
     fn open_checked(

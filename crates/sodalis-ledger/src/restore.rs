@@ -3,27 +3,30 @@
 //! Nodes fetch results from each other. They cannot connect to a gateway, so a gateway that has
 //! more than every node uploads the difference.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use sodalis_host::{Disk, ignore_not_found};
 use sodalis_net::timeouts::{ENTRY_RESPONSE_TIMEOUT, OLD_BODY_TIMEOUT};
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Epoch, GroupId, GroupSet, Name, Party, PerGroup};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Name, Party, PerGroup};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::body_fetcher::has_backlog;
+use crate::entries::EntryStore;
 use crate::follower::Follower;
 use crate::service::MAX_ENTRY_COUNT;
 use crate::survey::{ResultPart, Survey, UNDELIVERED_OFFER_TIMEOUT};
-use crate::versions::extend_history;
-use crate::{BodyId, Ledger, Omissions};
+use crate::versions::{CONTRADICTION_FILE, extend_history};
+use crate::{BodyId, Ledger, LedgerError, Omissions};
 
 /// How often a gateway looks for its last entry while no group is known to have it.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,22 +79,26 @@ impl Rpc for GetOmissions {
     type Response = Option<Omissions>;
 }
 
-/// Returns the server's [`Ledger::list_gateway_epochs`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ListGateways;
-
-impl Rpc for ListGateways {
-    const METHOD: &'static str = "ledger.list_gateways.v1";
-    const ACCESS: Access = Access::OwnParty;
-    type Response = BTreeMap<Name, Epoch>;
-}
-
 impl Ledger {
-    /// Returns the members whose gateways poll this node or one of `peers`, which are of its group.
-    pub async fn query_polling_members(&self, client: &Client, peers: &[Peer]) -> BTreeSet<Name> {
-        let query_peer = |peer| client.call_rpc(peer, &ListGateways, ENTRY_RESPONSE_TIMEOUT);
-        let answers = join_all(peers.iter().map(query_peer)).await.into_iter().flatten();
-        answers.chain([self.list_gateway_epochs()]).flat_map(BTreeMap::into_keys).collect()
+    /// Returns whether the groups have contradicted the ledger in a data directory or a backup.
+    pub fn is_marked_contradicted(directory: &Path) -> std::io::Result<bool> {
+        directory.join(CONTRADICTION_FILE).try_exists()
+    }
+
+    /// Checks the files of a ledger that no process has open, and fails if its entries are damaged.
+    /// Returns the epochs whose bodies are damaged. It blocks on `disk`.
+    pub fn verify_stored_files(
+        disk: &dyn Disk,
+        consortium: &Consortium,
+    ) -> Result<Vec<Epoch>, LedgerError> {
+        let mut damaged_epochs = Vec::new();
+        let summary = EntryStore::read_summary(disk, consortium.get_genesis().hash)?;
+        for (epoch, hash) in summary.body_hashes {
+            let id = BodyId { epoch, hash };
+            let body = ignore_not_found(disk.read_file(&id.get_path()))?;
+            damaged_epochs.extend(body.filter(|body| !id.matches_body(body)).map(|_| epoch));
+        }
+        Ok(damaged_epochs)
     }
 
     /// Returns whether any retained entry is of a published epoch.

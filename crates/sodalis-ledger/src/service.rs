@@ -14,7 +14,6 @@ use tokio::time::timeout;
 
 use crate::bodies::BodyIndex;
 use crate::compression::read_content_length;
-use crate::restore::ListGateways;
 use crate::{BodyId, Ledger};
 
 pub(crate) const MAX_ENTRY_COUNT: usize = 256;
@@ -143,9 +142,6 @@ impl Ledger {
     /// never deletes the entry of a checkpoint.
     pub fn add_routes(&self, router: &mut Router) {
         self.storage.retention_policy.lock().keeps_checkpoints = true;
-        router.add_route(self, async |ledger: Ledger, _, ListGateways| {
-            Ok(ledger.list_gateway_epochs())
-        });
         router.add_route_with_attachments(self, |ledger, caller, request, bodies| {
             ledger.receive_results(caller.party, request, bodies)
         });
@@ -178,6 +174,10 @@ pub(crate) fn count_content_bytes(body: &Bytes) -> usize {
 }
 
 async fn serve_entries(ledger: Ledger, caller: Caller, request: GetEntries) -> Reply<EntryBatch> {
+    // A caller with an empty ledger would take the results that the other groups have given up.
+    if let Some(contradiction) = ledger.get_contradiction() {
+        return Err(CallError::Unavailable(contradiction));
+    }
     let duration = Duration::from_millis(request.wait_millis).min(MAX_ENTRY_POLL_DURATION);
     // A node normally has the body from its own group.
     let is_gateway_poll = matches!(caller.party, Party::Member(_)) && !duration.is_zero();

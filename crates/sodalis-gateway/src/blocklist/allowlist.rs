@@ -10,8 +10,8 @@ use ipnet::IpNet;
 use jiff::SignedDuration;
 use parking_lot::Mutex;
 use sodalis_blocklist::{
-    AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, migrate_allowlist, read_allowlist,
-    write_allowlist,
+    AllowlistEntry, AllowlistRequest, MAX_ALLOWLIST_LENGTH, recover_allowlist, repair_allowlist,
+    write_allowlist_with_copy,
 };
 
 use crate::Gateway;
@@ -63,10 +63,13 @@ impl Allowlist {
     pub async fn read_file(gateway: Arc<Gateway>) -> anyhow::Result<Self> {
         let disk = gateway.host.get_disk();
         let read_entries = move || {
-            let entries = read_allowlist(&*disk)?;
+            let (entries, damage) = recover_allowlist(&*disk)?;
+            if let Some(error) = damage {
+                tracing::error!("{error:#}; the gateway uses its copy");
+            }
             // A full disk must not stop the start.
-            if let Err(error) = migrate_allowlist(&*disk) {
-                tracing::warn!("cannot add a checksum to the allowlist: {error:#}");
+            if let Err(error) = repair_allowlist(&*disk, &entries) {
+                tracing::warn!("cannot rewrite the allowlist or its copy: {error}");
             }
             anyhow::Ok(entries)
         };
@@ -157,7 +160,7 @@ impl Allowlist {
         let (disk, stored) = (self.gateway.host.get_disk(), self.stored.clone());
         let store = move || {
             let _write_guard = write_guard;
-            write_allowlist(&*disk, &Vec::from_iter(contents.entries.values().cloned()))?;
+            write_allowlist_with_copy(&*disk, &Vec::from_iter(contents.entries.values().cloned()))?;
             *stored.lock() = contents;
             std::io::Result::Ok(())
         };

@@ -105,7 +105,7 @@ pub async fn serve_api(
         .route("/v1/events/stream", as_event_stream(get(events::stream_events)))
         .route("/v1/timeline", get(timeline::get_timeline))
         .route("/v1/own-sources", get(own_sources::export_own_sources))
-        .route("/v1/submissions/{epoch}", without_parameters(get(submissions::get_submission)))
+        .route("/v1/submissions/{epoch}", get(submissions::get_submission))
         .route("/v1/alarms", without_parameters(get(submissions::list_alarms)))
         .route("/v1/blocklist/entries", get(blocklist::search_entries))
         .route(

@@ -210,6 +210,10 @@ paths:
       operationId: getSubmission
       summary: This member's submission
       parameters:
+        - name: unsaved
+          in: query
+          description: Also returns a record that a failing disk has not stored, instead of 503.
+          schema: { type: boolean, default: false }
         - { name: epoch, in: path, required: true, schema: { type: integer, minimum: 0 } }
       responses:
         "200":

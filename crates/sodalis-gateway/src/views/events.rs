@@ -104,7 +104,11 @@ impl EventFeed {
         if self.is_current.send_if_modified(|old| std::mem::replace(old, is_current) != is_current)
         {
             // A loss may have been recorded.
-            self.last_id.send_modify(|_| {});
+            self.wake_readers();
         }
+    }
+
+    pub(super) fn wake_readers(&self) {
+        self.last_id.send_modify(|_| {});
     }
 }

@@ -1,12 +1,16 @@
 //! Recognizes an old disk, so that webhooks and readers by time can be told to start again. Event
 //! ids, and readers that resume after an id, do not depend on it.
 
-use sodalis_ledger::LedgerError;
+use std::ops::Range;
+
+use jiff::Timestamp;
+use sodalis_history::EventId;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::ledger::Status;
 
 use super::MaterializedViews;
+use crate::Gateway;
 use crate::results::{EntryCursor, LEDGER_RETRY_DELAY};
 
 /// Returns to how many published epochs a process that stops may have contributed without recording
@@ -16,56 +20,113 @@ fn count_unrecordable_epochs(timing: Timing) -> u64 {
 }
 
 impl MaterializedViews {
+    /// Repeats `append`, which returns the log's last id, until it succeeds, and wakes the readers.
+    pub(super) async fn append_events(
+        &self,
+        operation: &'static str,
+        append: impl FnOnce() -> anyhow::Result<EventId> + Clone + Send + 'static,
+    ) {
+        let watermark = self.event_watermark.clone();
+        let job = move || append().inspect(|&last_id| watermark.advance_id(last_id));
+        self.events.announce_last_id(self.retry_storage_job(operation, job).await);
+    }
+
     /// Records a loss of events if the store, which ends before `next_epoch`, seems to be an old one.
-    pub(super) async fn check_for_lost_events(&self, next_epoch: Option<Epoch>) {
-        let has_lost_events = loop {
-            match self.has_lost_events(next_epoch).await {
-                Ok(has_lost_events) => break has_lost_events,
-                Err(error) => tracing::warn!(%error, "cannot read the ledger"),
-            }
-            tokio::time::sleep(LEDGER_RETRY_DELAY).await;
-        };
+    /// Otherwise it returns the search, which [`Self::continue_loss_search`] must complete.
+    pub(super) async fn check_for_lost_events(
+        &self,
+        next_epoch: Option<Epoch>,
+    ) -> Option<PendingLoss> {
+        let mut search = LossSearch::new(&self.gateway, next_epoch);
+        let has_lost_events = search.read_new_entries(&self.gateway).await;
         let (store, gateway, path) =
             (self.store.clone(), self.gateway.clone(), self.store_path.clone());
+        let watermark = self.event_watermark.clone();
         let check = move || {
             // Not every file system stores the creation time.
             let creation_time =
                 path.metadata()?.created().ok().map(TryInto::try_into).transpose()?;
-            store.check_for_loss(has_lost_events, creation_time, gateway.get_time())
+            let last_id = store.events.read_last_id()?;
+            let is_loss_suspected = has_lost_events || watermark.detect_rollback(last_id);
+            let period =
+                store.check_for_loss(is_loss_suspected, creation_time, gateway.get_time())?;
+            watermark.reset_id(last_id);
+            Ok(period)
         };
-        self.retry_storage_job("record the loss of events", check).await;
+        Some(search).zip(self.retry_storage_job("record the loss of events", check).await)
     }
 
-    /// Returns whether an earlier process may have served events that the log, which ends before
-    /// `next_epoch`, lacks. An old disk looks like a stopped gateway's, but the ledger tells them
-    /// apart: it lists the member in epochs of which the disk knows nothing.
-    async fn has_lost_events(&self, next_epoch: Option<Epoch>) -> Result<bool, LedgerError> {
-        let gateway = &self.gateway;
-        let first_epoch = next_epoch.unwrap_or(gateway.get_consortium().get_genesis().next_epoch);
-        let (mut cursor, mut unrecorded_count) =
-            (EntryCursor::new(&gateway.ledger, first_epoch), 0);
-        // A log without any result is a new one, although the member has contributed.
-        let timing = gateway.get_consortium().get_configuration(first_epoch).timing;
-        let max_count = next_epoch.map_or(0, |_| count_unrecordable_epochs(timing));
-        while let expected_epoch = cursor.get_next_epoch()
-            && expected_epoch < gateway.get_start_epoch()
-            && let Some(entry) = cursor.read_next().await?
+    /// The ledger may have been short at first, because it or the groups were being refilled. Events
+    /// do not wait for that, since it lasts as long as an outage of the groups.
+    pub(super) async fn continue_loss_search(&self, pending: &mut Option<PendingLoss>) {
+        if let Some((search, _)) = pending
+            && search.read_new_entries(&self.gateway).await
+            && let Some((_, period)) = pending.take()
         {
+            let (store, gateway) = (self.store.clone(), self.gateway.clone());
+            let record = move || store.record_loss(period, gateway.get_time());
+            self.retry_storage_job("record the loss of events", record).await;
+            self.events.wake_readers();
+        }
+    }
+}
+
+/// An incomplete search, and the period whose events are lost if it succeeds.
+pub(super) type PendingLoss = (LossSearch, Range<Timestamp>);
+
+/// An old disk looks like a stopped gateway's, but the ledger tells them apart: it lists the member
+/// in epochs before the start of which the disk knows nothing.
+pub(super) struct LossSearch {
+    cursor: EntryCursor,
+    /// The epoch of the start, which a later step of the clock must not move.
+    end_epoch: Epoch,
+    /// How many further published epochs the log may lack after a plain stop.
+    remaining_count: u64,
+}
+
+impl LossSearch {
+    /// The log ends before `next_epoch`.
+    fn new(gateway: &Gateway, next_epoch: Option<Epoch>) -> Self {
+        let first_epoch = next_epoch.unwrap_or(gateway.get_consortium().get_genesis().next_epoch);
+        let timing = gateway.get_consortium().get_configuration(first_epoch).timing;
+        Self {
+            cursor: EntryCursor::new(&gateway.ledger, first_epoch),
+            end_epoch: gateway.get_start_epoch(),
+            // A log without any result is a new one, although the member has contributed.
+            remaining_count: next_epoch.map_or(0, |_| count_unrecordable_epochs(timing)),
+        }
+    }
+
+    /// Returns whether an earlier process may have served events that the log lacks.
+    async fn read_new_entries(&mut self, gateway: &Gateway) -> bool {
+        while let expected_epoch = self.cursor.get_next_epoch()
+            && expected_epoch < self.end_epoch
+        {
+            let entry = match self.cursor.read_next().await {
+                Ok(Some(entry)) => entry,
+                Ok(None) => break,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot read the ledger");
+                    tokio::time::sleep(LEDGER_RETRY_DELAY).await;
+                    continue;
+                }
+            };
             if entry.epoch > expected_epoch {
-                return Ok(true);
+                return true;
             }
             let manifest = entry.outcome.get_manifest();
             if manifest.is_some_and(|manifest| manifest.contributors.contains_key(&gateway.member))
             {
-                unrecorded_count += u64::from(entry.outcome.get_status() == Status::Published);
-                if unrecorded_count > max_count
+                let published_count = u64::from(entry.outcome.get_status() == Status::Published);
+                if published_count > self.remaining_count
                     || !matches!(gateway.find_submission(entry.epoch).await, Ok(Some(_)))
                 {
-                    return Ok(true);
+                    return true;
                 }
+                self.remaining_count -= published_count;
             }
         }
-        Ok(false)
+        false
     }
 }
 

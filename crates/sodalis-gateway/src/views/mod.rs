@@ -1,6 +1,7 @@
 //! What the gateway derives from results for the member's operators: the blocklist, events, address
 //! history and statistics. It all runs at a low priority, and off the compute threads.
 
+mod event_watermark;
 mod events;
 mod lost_events;
 mod needed_results;
@@ -31,6 +32,7 @@ use sodalis_protocol::ledger::EpochResult;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use self::event_watermark::EventWatermark;
 pub(crate) use self::events::{EventFeed, EventHeader, TypeFilter};
 pub(crate) use self::own_floods::OwnFloodSummary;
 use self::own_floods::OwnFloods;
@@ -62,6 +64,7 @@ pub struct MaterializedViews {
     pub(crate) blocklist: BlocklistService,
     pub(crate) store: Arc<Store>,
     store_path: PathBuf,
+    event_watermark: Arc<EventWatermark>,
     pub(crate) events: EventFeed,
     next_event_epoch: Mutex<Option<Epoch>>,
     /// Whether the address history has reached the newest epoch of this process's first blocklist.
@@ -107,6 +110,7 @@ impl MaterializedViews {
             events: EventFeed::new(gateway.host.clone(), store.clone()),
             store,
             store_path: config.data_directory.join(Store::FILE_NAME),
+            event_watermark: Arc::new(EventWatermark::new(&config.data_directory)),
             next_event_epoch: Mutex::default(),
             is_history_loaded: watch::Sender::new(false),
             value_meter: ValueMeter::new(registry),

@@ -29,8 +29,7 @@ impl MaterializedViews {
             let update = self.own_floods.take_update(epoch);
             let (store, gateway) = (self.store.clone(), self.gateway.clone());
             let record = move || store.record_own_floods(&update, gateway.get_time());
-            let last_id = self.retry_storage_job("store the member's floods", record).await;
-            self.events.announce_last_id(last_id);
+            self.append_events("store the member's floods", record).await;
         }
     }
 }

@@ -13,6 +13,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
 
 use super::MaterializedViews;
+use super::lost_events::PendingLoss;
 use super::past_lists::PastLists;
 use crate::blocklist::{BlocklistVersion, Readiness};
 use crate::clock::convert_to_timestamp;
@@ -127,7 +128,7 @@ impl MaterializedViews {
                     if version.readiness == Readiness::Confirmed && self.blocklist.is_restoration_delayed() {
                         self.blocklist.complete_restoration(&self.read_previous_entries().await).await;
                     } else if version.readiness == Readiness::Confirmed {
-                        let position = match &mut position {
+                        let (position, loss_search) = match &mut position {
                             Some(position) => position,
                             None => {
                                 listed_epoch = version.blocklist.summary.epoch;
@@ -135,6 +136,7 @@ impl MaterializedViews {
                                 position.insert(self.prepare_event_log(generation).await)
                             }
                         };
+                        self.continue_loss_search(loss_search).await;
                         self.apply_version(position, version).await;
                     }
                 }
@@ -147,12 +149,11 @@ impl MaterializedViews {
         }
     }
 
-    async fn prepare_event_log(&self, generation: u64) -> Position {
+    async fn prepare_event_log(&self, generation: u64) -> (Position, Option<PendingLoss>) {
         let (store, gateway) = (self.store.clone(), self.gateway.clone());
         let import = move || store.import_events(gateway.get_time());
         let position = self.retry_storage_job("restore the events of a backup", import).await;
-        self.check_for_lost_events(position.next_epoch).await;
-        Position { generation, ..position }
+        (Position { generation, ..position }, self.check_for_lost_events(position.next_epoch).await)
     }
 
     /// Applies the epochs from `position` to the end of `version`, and that version's list.
@@ -233,8 +234,6 @@ impl MaterializedViews {
             );
             store.apply_update(Update { generation, time: gateway.get_time(), epoch, list })
         };
-        self.events.announce_last_id(
-            self.retry_storage_job("store the events and the history", apply).await,
-        );
+        self.append_events("store the events and the history", apply).await;
     }
 }

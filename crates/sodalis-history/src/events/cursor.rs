@@ -41,7 +41,7 @@ impl EventCursor {
         let is_complete = !batch.is_after_lost_event
             && (self.after_id == 0 || compacted_id <= self.after_id.max(self.compacted_id));
         let compacted_id = match batch.snapshot_id {
-            Some(snapshot_id) if self.after_id == 0 => snapshot_id,
+            Some(snapshot_id) if self.after_id == 0 => snapshot_id.max(compacted_id),
             Some(_) => compacted_id.max(self.compacted_id),
             None => compacted_id,
         };

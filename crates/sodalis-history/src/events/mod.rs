@@ -5,6 +5,7 @@ mod consumers;
 mod cursor;
 mod id;
 mod import;
+mod line_checksums;
 mod log;
 mod own_floods;
 mod sources;
@@ -21,6 +22,8 @@ use sodalis_sketch::Vector;
 
 pub use self::consumers::ConsumerSet;
 pub use self::cursor::{EventBatch, EventCursor};
+pub(crate) use self::import::rebuild_event_log;
+pub use self::line_checksums::LineChecksums;
 pub use self::log::EventLog;
 pub use self::own_floods::OwnFloodUpdate;
 pub(crate) use self::storage::read_progress;

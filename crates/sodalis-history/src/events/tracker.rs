@@ -116,9 +116,18 @@ impl Tracker {
     }
 
     pub fn mark_loss(&mut self, now: Timestamp) {
-        let Progress { last_id, last_time, loss_id, losses, .. } = &mut self.progress;
+        self.mark_lost_period(self.get_loss_start()..now, now);
+    }
+
+    /// Returns the time after which events that follow the last one would have been served.
+    pub fn get_loss_start(&self) -> Timestamp {
+        if self.progress.last_id == 0 { Timestamp::UNIX_EPOCH } else { self.progress.last_time }
+    }
+
+    pub fn mark_lost_period(&mut self, period: Range<Timestamp>, now: Timestamp) {
+        let Progress { last_id, loss_id, losses, .. } = &mut self.progress;
         *loss_id = convert_to_id(now).max((*last_id).max(*loss_id).max(self.committed_id) + 1);
-        losses.push(if *last_id == 0 { Timestamp::UNIX_EPOCH } else { *last_time }..now);
+        losses.push(period);
     }
 
     /// Marks a loss if the file lacks events that this process has stored.

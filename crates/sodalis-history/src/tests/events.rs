@@ -268,6 +268,21 @@ fn backup_restores_the_events_and_the_open_listings() {
 }
 
 #[test]
+fn saved_event_that_does_not_match_its_checksum_is_not_restored() {
+    let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = open_store(&directory);
+    record_hosts(&store, 0..3, 0);
+    let (mut saved, mut checksums) = (read_events(&store, 0), LineChecksums::default());
+    saved.iter().for_each(|event| checksums.add_line(&serde_json::to_vec(event).unwrap()));
+    checksums.write_file(&SystemDisk::open_directory(restored_directory.path()).unwrap()).unwrap();
+    saved[0].id ^= 1 << 60;
+    write_backup(&restored_directory, &saved);
+    let store = open_store(&restored_directory);
+    store.import_events(get_time(30)).unwrap();
+    assert_eq!(read_events(&store, 0), saved[1..]);
+}
+
+#[test]
 fn time_in_a_loss_is_refused_after_a_later_loss() {
     let directory = TempDir::new().unwrap();
     let store = open_store(&directory);

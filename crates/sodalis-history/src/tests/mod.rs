@@ -3,6 +3,7 @@
 mod addresses;
 mod events;
 mod own_reports;
+mod salvage;
 mod trends;
 
 use std::sync::{Arc, LazyLock};

@@ -26,9 +26,8 @@ pub(crate) fn merge_totals(
     };
     let last_hour = hour_blocks.next_back().transpose()?.map(|it| get_hour(it.0.value()));
     for day in first_hour / 24..=last_hour.unwrap_or(first_hour) / 24 {
-        let hours = (24 * day..24 * (day + 1)).map(|hour| (Step::Hour, hour));
         let (mut has_earlier_hour, mut has_later_hour) = (false, false);
-        for hour in hours.clone() {
+        for hour in list_hours(day) {
             let earlier_count = count_epochs(&mut reader, &earlier_blocks, hour)?;
             let later_count = count_epochs(&mut reader, &blocks, hour)?;
             if earlier_count > later_count {
@@ -39,12 +38,7 @@ pub(crate) fn merge_totals(
             }
         }
         if has_earlier_hour && has_later_hour {
-            blocks.retain_in(list_keys((Step::Day, day)), |_, _| false)?;
-            for hour in hours {
-                let mut rows = Vec::new();
-                reader.visit_rows(&blocks, hour, &ALL_SUBJECTS, |row| rows.push(row))?;
-                add_rows(&mut blocks, (Step::Day, day), &rows)?;
-            }
+            sum_hours(&mut reader, &mut blocks, day)?;
         } else if has_earlier_hour {
             copy_period(&earlier_blocks, &mut blocks, (Step::Day, day))?;
         }
@@ -59,7 +53,25 @@ pub(crate) fn merge_totals(
     Ok(())
 }
 
-fn list_keys((step, index): Period) -> RangeInclusive<TrendKey> {
+/// Replaces the totals of `day` by the sums of its hours.
+pub(super) fn sum_hours(
+    reader: &mut BlockReader,
+    blocks: &mut Table<TrendKey, &'static [u8]>,
+    day: u32,
+) -> Result<()> {
+    blocks.retain_in(list_keys((Step::Day, day)), |_, _| false)?;
+    list_hours(day).try_for_each(|hour| {
+        let mut rows = Vec::new();
+        reader.visit_rows(blocks, hour, &ALL_SUBJECTS, |row| rows.push(row))?;
+        add_rows(blocks, (Step::Day, day), &rows)
+    })
+}
+
+fn list_hours(day: u32) -> impl Iterator<Item = Period> {
+    (24 * day..24 * (day + 1)).map(|hour| (Step::Hour, hour))
+}
+
+pub(super) fn list_keys((step, index): Period) -> RangeInclusive<TrendKey> {
     (step as u8, index, 0)..=(step as u8, index, u64::MAX)
 }
 

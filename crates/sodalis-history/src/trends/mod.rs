@@ -1,11 +1,12 @@
 //! Hourly and daily totals of the results, by port, service, vector and AS.
 //!
 //! The newest epochs are in memory, and are stored in the transaction of each segment of the address
-//! history. So both continue at the same epoch after a restart.
+//! history. So both continue at the same epoch after a restart, unless a corrupt file has lost history.
 
 mod blocks;
 mod merge;
 mod query;
+mod repair;
 mod subject;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub use self::blocks::Step;
 use self::blocks::{Row, add_rows, remove_periods_before};
 pub(crate) use self::merge::merge_totals;
 pub use self::query::{Point, Ranking, RankingOrder, RankingRow, Series};
+pub(crate) use self::repair::repair_totals;
 pub use self::subject::{Dimension, Subject, Totals};
 use crate::database::Database;
 use crate::tables::{AS_NAMES, METADATA, TREND_BLOCKS, write_metadata};
@@ -39,6 +41,8 @@ pub struct Trends {
     database: Arc<Database>,
     timing: Timing,
     pending: Mutex<Arc<PendingTotals>>,
+    /// The end of the stored totals when the address history was loaded, which may end earlier.
+    loaded_end_epoch: Mutex<Epoch>,
 }
 
 /// The epochs that the file lacks.
@@ -52,7 +56,15 @@ struct PendingTotals {
 
 impl Trends {
     pub(crate) fn new(database: Arc<Database>, timing: Timing) -> Self {
-        Self { database, timing, pending: Mutex::default() }
+        Self { database, timing, pending: Mutex::default(), loaded_end_epoch: Mutex::default() }
+    }
+
+    /// Discards the pending totals, and continues after the stored ones.
+    pub(crate) fn load_end_epoch(&self) -> Result<()> {
+        self.discard_pending_totals();
+        *self.loaded_end_epoch.lock() =
+            self.database.read_snapshot(|it| read_end_epoch(&it.open_table(METADATA)?))?;
+        Ok(())
     }
 
     pub(crate) fn discard_pending_totals(&self) {
@@ -64,6 +76,9 @@ impl Trends {
         let EpochFindings::Published { sources, activity, enrichment, .. } = update.findings else {
             return;
         };
+        if update.epoch < *self.loaded_end_epoch.lock() {
+            return;
+        }
         let (rows, as_names) = count_findings(sources, activity, enrichment);
         let hour = self.timing.get_start_millis(update.epoch) / 1000 / HOUR_SECONDS as u64;
         let mut pending = self.pending.lock();

@@ -190,6 +190,10 @@ impl Disk for SimulatedDisk {
         file.read_at(0, &mut contents).map(|()| contents)
     }
 
+    fn read_file_at(&self, path: &str, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.begin_read()?.get_file(path)?.lock().read_at(offset as usize, output)
+    }
+
     fn read_file_size(&self, path: &str) -> io::Result<u64> {
         Ok(self.begin_read()?.get_file(path)?.lock().get_length() as u64)
     }

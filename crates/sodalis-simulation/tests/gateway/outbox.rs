@@ -39,6 +39,31 @@ fn records_of_a_long_disk_outage_are_stored_as_soon_as_it_ends() {
 }
 
 #[test]
+fn record_is_shown_only_once_a_power_loss_keeps_it() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let machine = fixture.get_machine("m01");
+        let find_record = async || fixture.get_gateway().find_durable_submission(FIRST_EPOCH).await;
+        fixture.sleep_until(FIRST_EPOCH, 0).await;
+        machine.file_system.lock().is_full = true;
+        fixture.sleep_until(FIRST_EPOCH, 1000).await;
+        let record = fixture.get_record(FIRST_EPOCH).await;
+        assert_eq!(record.receipts.len(), 3);
+        assert!(find_record().await.is_err(), "unsaved receipts are shown");
+        fixture.finalize_epoch(Some(record.submission_id)).await;
+        fixture.sleep_until(FIRST_EPOCH, 4000).await;
+        assert!(find_record().await.is_err(), "an unsaved final record is shown");
+        machine.file_system.lock().is_full = false;
+        sleep(Duration::from_secs(2)).await;
+        let shown = find_record().await.unwrap().unwrap();
+        machine.cut_power();
+        machine.start_process();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(find_record().await.unwrap(), Some(shown));
+    });
+}
+
+#[test]
 fn losses_and_receipts_of_a_pending_submission_survive_a_power_loss() {
     run_simulation(0, async |world| {
         let fixture = Fixture::start_servers(&world, |fixture| {

@@ -55,6 +55,21 @@ fn contradiction_is_reported_after_the_retention_of_the_nodes() {
 }
 
 #[test]
+fn contradicted_node_gives_its_results_to_no_follower() {
+    run_simulation(0, async |world| {
+        let (nodes, keys) = (start_nodes(&world).await, TestConsortium::new(5));
+        let failure = keys.create_entry(keys.consortium.get_genesis(), Outcome::Failed);
+        let next_entry = keys.create_entry(failure.get_head(), Outcome::Failed);
+        Chain::new(&[10]).store_in(&nodes[0].ledger, 1).await;
+        nodes[0].ledger.append_entries(vec![next_entry]).await.unwrap_err();
+        assert!(nodes[0].ledger.get_contradiction().is_some());
+        let ledger = start_follower(&add_member_machine(&world), &nodes).await;
+        sleep(MINUTE).await;
+        assert_eq!(ledger.get_head().next_epoch, FIRST_EPOCH);
+    });
+}
+
+#[test]
 fn version_of_a_contradicted_ledger_is_discarded_with_that_ledger() {
     let keys = TestConsortium::new(5);
     let proposal =

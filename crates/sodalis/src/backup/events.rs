@@ -6,7 +6,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use serde::Deserialize;
-use sodalis_host::ignore_not_found;
+use sodalis_history::LineChecksums;
+use sodalis_host::{SystemDisk, ignore_not_found};
 use tempfile::NamedTempFile;
 
 pub const EVENT_FILE: &str = "events.jsonl";
@@ -19,20 +20,31 @@ struct EventKey {
 }
 
 /// Adds the events of `feed` that the backup lacks. Both are JSON lines in the order of their ids.
-pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<()> {
+/// Returns the number of saved lines that it has removed, because they do not match their checksums.
+pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<usize> {
+    let disk = SystemDisk::open_directory(output_directory)?;
+    let (saved_checksums, mut damaged_count) = (LineChecksums::read_file(&disk)?, 0);
     let path = output_directory.join(EVENT_FILE);
     let saved_file = ignore_not_found(File::open(&path))?;
-    let mut saved_lines = saved_file.into_iter().flat_map(read_lines).peekable();
+    let saved_lines = saved_file.into_iter().flat_map(read_lines).enumerate();
+    let intact_lines = saved_lines.filter_map(|(index, line)| {
+        let is_damaged = line.as_ref().is_ok_and(|line| saved_checksums.is_damaged(index, line));
+        damaged_count += usize::from(is_damaged);
+        (!is_damaged).then_some(line)
+    });
+    let (mut saved_lines, mut checksums) = (intact_lines.peekable(), LineChecksums::default());
     let file = NamedTempFile::new_in(output_directory)?;
     let mut writer = BufWriter::new(file.as_file());
-    let mut write_line =
-        |line: &[u8]| writer.write_all(line).and_then(|()| writer.write_all(b"\n"));
+    let mut write_line = |line: &[u8]| {
+        checksums.add_line(line);
+        writer.write_all(line).and_then(|()| writer.write_all(b"\n"))
+    };
     for line in read_lines(feed) {
         let line = line.context("the gateway's response ends early")?;
         let key: EventKey = serde_json::from_slice(&line).context("an event is malformed")?;
         let mut is_saved = false;
         while let Some(saved_line) = saved_lines.next_if(|saved_line| {
-            // A damaged line keeps its position.
+            // A damaged line without a checksum keeps its position.
             let saved_key = saved_line.as_ref().ok().and_then(|it| serde_json::from_slice(it).ok());
             is_saved |= saved_key.as_ref() == Some(&key);
             saved_key.is_none_or(|saved_key: EventKey| saved_key <= key)
@@ -46,7 +58,9 @@ pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<
     saved_lines.try_for_each(|line| write_line(&line?))?;
     writer.into_inner().map_err(io::IntoInnerError::into_error)?.sync_all()?;
     file.persist(path)?;
-    Ok(File::open(output_directory)?.sync_all()?)
+    File::open(output_directory)?.sync_all()?;
+    checksums.write_file(&disk)?;
+    Ok(damaged_count)
 }
 
 fn read_lines(reader: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
@@ -61,6 +75,19 @@ mod tests {
         let format_event =
             |(id, second): &_| format!("{{\"id\":{id},\"time\":\"2027-01-15T08:00:{second}Z\"}}\n");
         keys.iter().map(format_event).collect()
+    }
+
+    #[test]
+    fn damaged_line_is_taken_from_the_gateway_again_or_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let merge = |keys| merge_events(format_events(keys).as_bytes(), directory.path()).unwrap();
+        let path = directory.path().join(EVENT_FILE);
+        assert_eq!(merge(&[(1, 10), (2, 10), (3, 11)]), 0);
+        // Release 0.4.0 has added the last line.
+        std::fs::write(&path, format_events(&[(9, 10), (2, 10), (3, 15), (4, 12)])).unwrap();
+        assert_eq!(merge(&[(3, 11), (5, 13)]), 2);
+        let expected = format_events(&[(2, 10), (3, 11), (4, 12), (5, 13)]);
+        assert_eq!((merge(&[]), std::fs::read_to_string(path).unwrap()), (0, expected));
     }
 
     #[test]

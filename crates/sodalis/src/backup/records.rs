@@ -70,7 +70,14 @@ pub fn fetch_unsaved_records(
         if is_saved(&path)? {
             continue;
         }
-        let record: SubmissionRecord = match query(&format!("/v1/submissions/{epoch}")) {
+        // Release 0.4.0 refuses the parameter, and returns unsaved records without it.
+        let response = query(&format!("/v1/submissions/{epoch}")).or_else(|error| {
+            match error.is::<MissingResource>() {
+                true => Err(error),
+                false => query(&format!("/v1/submissions/{epoch}?unsaved=true")),
+            }
+        });
+        let record: SubmissionRecord = match response {
             Err(error) if error.is::<MissingResource>() => continue,
             response => serde_json::from_slice(&response?)?,
         };
@@ -169,7 +176,7 @@ mod tests {
         let final_record = create_record(8, Some(Inclusion::Included));
         let query = |path: &str| match path {
             "/v1/submissions/7" => Err(MissingResource("no record".to_owned()).into()),
-            "/v1/submissions/8" => Ok(serde_json::to_vec(&final_record)?),
+            "/v1/submissions/8?unsaved=true" => Ok(serde_json::to_vec(&final_record)?),
             "/v1/submissions/9" => Ok(serde_json::to_vec(&create_record(9, None))?),
             "/v1/alarms" => Ok(b"[]".to_vec()),
             _ => anyhow::bail!("unavailable"),

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use sodalis_aggregator::NodeConfig;
 use sodalis_host::{Disk, SystemDisk, ignore_not_found, lock_directory, parse_file, write_durably};
-use sodalis_ledger::STORED_CONSORTIUM_FILE;
+use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
 use sodalis_protocol::Consortium;
 
 const LEDGER_DIRECTORY: &str = "ledger";
@@ -34,7 +34,7 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
         if saved.get_latest().version > installed.get_latest().version {
             write_durably(&disk, STORED_CONSORTIUM_FILE, &[saved.encode_file().as_bytes()])?;
         }
-        copy_ledger(backup, &data_directory)?;
+        copy_ledger(backup, &data_directory, &saved)?;
     }
     for path in DISCARDED_DIRECTORIES.map(|directory| data_directory.join(directory)) {
         ignore_not_found(fs::remove_dir_all(&path))
@@ -53,22 +53,39 @@ pub fn export_backup(backup: &Path, output_directory: &Path) -> anyhow::Result<(
     let output = output_directory.display();
     let is_empty = disk.list_directory("")?.iter().all(|it| it == TEMPORARY_LEDGER_DIRECTORY);
     ensure!(is_empty, "{output} is not empty; expected a directory without other files");
-    copy_ledger(backup, output_directory)?;
+    copy_ledger(backup, output_directory, &history)?;
     write_durably(&disk, STORED_CONSORTIUM_FILE, &[history.encode_file().as_bytes()])?;
     println!("{output} has only the results and the configuration history");
     Ok(())
 }
 
-/// The copy gets its name once it is complete, so an interrupted command can be repeated.
-fn copy_ledger(backup: &Path, directory: &Path) -> anyhow::Result<()> {
-    let (source, temporary_path) =
+/// The copy gets its name once it is complete and verified, so an interrupted command can be
+/// repeated. A node would replace a damaged ledger by an empty one, and a checkpoint fail its results.
+fn copy_ledger(backup: &Path, directory: &Path, consortium: &Consortium) -> anyhow::Result<()> {
+    ensure!(
+        !Ledger::is_marked_contradicted(backup)?,
+        "the groups have contradicted the results in {}; take another backup",
+        backup.display()
+    );
+    let (source, temporary_directory) =
         (backup.join(LEDGER_DIRECTORY), directory.join(TEMPORARY_LEDGER_DIRECTORY));
-    ignore_not_found(fs::remove_dir_all(&temporary_path))?;
-    copy_recursively(&source, &temporary_path)
-        // Frees the space on a full disk. The first error is the one to report.
-        .inspect_err(|_| drop(fs::remove_dir_all(&temporary_path)))
-        .with_context(|| format!("cannot copy {}", source.display()))?;
-    Ok(fs::rename(temporary_path, directory.join(LEDGER_DIRECTORY))?)
+    ignore_not_found(fs::remove_dir_all(&temporary_directory))?;
+    let copy_and_verify = || {
+        let disk = SystemDisk::open_directory(&temporary_directory)?;
+        let copy = temporary_directory.join(LEDGER_DIRECTORY);
+        (copy_recursively(&source, &copy))
+            .with_context(|| format!("cannot copy {}", source.display()))?;
+        let damaged_epochs = Ledger::verify_stored_files(&disk, consortium)
+            .with_context(|| format!("{} is unusable; take another backup", source.display()))?;
+        for epoch in damaged_epochs {
+            println!(
+                "the findings of epoch {epoch} are damaged; only other processes can supply them"
+            );
+        }
+        anyhow::Ok(fs::rename(copy, directory.join(LEDGER_DIRECTORY))?)
+    };
+    // The removal frees the space on a full disk. The first error is the one to report.
+    copy_and_verify().and(fs::remove_dir_all(&temporary_directory).map_err(Into::into))
 }
 
 fn copy_recursively(source: &Path, destination: &Path) -> std::io::Result<()> {
@@ -86,21 +103,68 @@ fn copy_recursively(source: &Path, destination: &Path) -> std::io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use sodalis_host::SystemHost;
+    use sodalis_protocol::ledger::Outcome;
+    use sodalis_protocol::testing::TestConsortium;
+    use tokio::sync::watch;
+
     use super::*;
 
-    #[test]
-    fn failed_copy_leaves_no_ledger_and_can_be_repeated() {
-        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    const ENTRY_FILE: &str = "ledger/entries.redb";
+
+    /// Returns the hash of the only entry.
+    async fn create_backup(keys: &TestConsortium, directory: &Path) -> [u8; 32] {
+        let host = SystemHost::open_directory(directory).unwrap();
+        let history = watch::Sender::new(keys.consortium.clone());
+        let ledger = Ledger::open_on_host(host, history).await.unwrap();
+        let entry = keys.create_entry(keys.consortium.get_genesis(), Outcome::Failed);
+        ledger.append_entries(vec![entry.clone()]).await.unwrap();
+        entry.hash.0
+    }
+
+    #[tokio::test]
+    async fn failed_copy_leaves_no_ledger_and_can_be_repeated() {
+        let (keys, directories) =
+            (TestConsortium::new(5), [(); 2].map(|()| tempfile::tempdir().unwrap()));
         let [backup, output] = directories.each_ref().map(|directory| directory.path());
-        fs::create_dir(backup.join("ledger")).unwrap();
-        std::os::unix::fs::symlink("../target", backup.join("ledger/entries.redb")).unwrap();
-        copy_ledger(backup, output).unwrap_err();
+        create_backup(&keys, backup).await;
+        std::os::unix::fs::symlink("../target", backup.join("ledger/link")).unwrap();
+        copy_ledger(backup, output, &keys.consortium).unwrap_err();
         assert_eq!(output.read_dir().unwrap().count(), 0);
 
         // A killed process leaves this.
         fs::create_dir(output.join(TEMPORARY_LEDGER_DIRECTORY)).unwrap();
         fs::write(backup.join("target"), "entries").unwrap();
-        copy_ledger(backup, output).unwrap();
-        assert_eq!(fs::read_to_string(output.join("ledger/entries.redb")).unwrap(), "entries");
+        copy_ledger(backup, output, &keys.consortium).unwrap();
+        assert_eq!(fs::read_to_string(output.join("ledger/link")).unwrap(), "entries");
+        assert_eq!(output.read_dir().unwrap().count(), 1);
+    }
+
+    #[tokio::test]
+    async fn contradicted_backup_is_refused() {
+        let (keys, directories) =
+            (TestConsortium::new(5), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let [backup, output] = directories.each_ref().map(|directory| directory.path());
+        create_backup(&keys, backup).await;
+        fs::write(backup.join("contradiction.txt"), "").unwrap();
+        let error = copy_ledger(backup, output, &keys.consortium).unwrap_err();
+        assert!(error.to_string().contains("have contradicted"), "{error:#}");
+    }
+
+    #[tokio::test]
+    async fn backup_with_damaged_entries_is_refused() {
+        let (keys, directories) =
+            (TestConsortium::new(5), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let [backup, output] = directories.each_ref().map(|directory| directory.path());
+        let hash = create_backup(&keys, backup).await;
+        let mut bytes = fs::read(backup.join(ENTRY_FILE)).unwrap();
+        let offset = bytes.windows(hash.len()).position(|window| window == hash).unwrap();
+        bytes[offset] ^= 1;
+        for contents in [&bytes[..], &[]] {
+            fs::write(backup.join(ENTRY_FILE), contents).unwrap();
+            let error = copy_ledger(backup, output, &keys.consortium).unwrap_err();
+            assert!(error.to_string().contains("is unusable"), "{error:#}");
+            assert_eq!(output.read_dir().unwrap().count(), 0);
+        }
     }
 }

@@ -161,7 +161,13 @@ impl Backup {
     fn save_events(&self) -> anyhow::Result<()> {
         match self.query_gateway("/v1/events") {
             Ok(feed) => {
-                merge_events(feed.into_reader(), &self.output_directory)?;
+                if let line_count @ 1.. = merge_events(feed.into_reader(), &self.output_directory)?
+                {
+                    println!(
+                        "{line_count} damaged lines of {EVENT_FILE} are removed; it has their events \
+                         again if the gateway retains them"
+                    );
+                }
                 println!("{} has the events in {EVENT_FILE}", self.output_directory.display());
             }
             Err(error) if self.is_gateway_absent(&error) => {

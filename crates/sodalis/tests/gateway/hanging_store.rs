@@ -57,6 +57,10 @@ impl Disk for HangingStoreDisk {
         self.0.read_file(path)
     }
 
+    fn read_file_at(&self, path: &str, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.0.read_file_at(path, offset, output)
+    }
+
     fn read_file_size(&self, path: &str) -> io::Result<u64> {
         self.0.read_file_size(path)
     }

@@ -15,6 +15,7 @@ use crate::outputs::wait_for_file;
 use crate::support::*;
 
 const EVENT_FILE: &str = "events-v1.redb";
+const WATERMARK_FILE: &str = "last-event-v1.json";
 const LISTINGS: [&str; 3] =
     ["source_listed 11.0.0.1/32", "source_listed 11.0.1.1/32", "source_listed 11.0.2.1/32"];
 
@@ -148,6 +149,21 @@ fn lost_event_log_is_reported_before_it_has_a_new_event() {
     });
     assert_eq!(gateway.fetch_response(&format!("/v1/events?after={lost_id}")).0, 410);
     receiver.wait_for_prefixes("none", &[]);
+}
+
+#[test]
+fn lost_event_log_is_reported_although_the_ledger_returns_only_later() {
+    let receiver = Receiver::start_receiver();
+    let gateway = TestGateway::start_gateway(&receiver.format_settings());
+    gateway.publish_sources(create_scanners(1));
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32"]);
+    let settings = format!("detection.allowlist = ['11.0.0.0/24']\n{}", receiver.format_settings());
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |directory| {
+        fs::remove_dir_all(directory).unwrap();
+    });
+    wait_for_events(&gateway, &[]);
+    gateway.publish_sources(create_scanners(2));
+    receiver.wait_for_prefixes("none", &["11.0.1.1/32"]);
 }
 
 #[test]
@@ -351,6 +367,70 @@ fn copy_of_an_old_event_log_reuses_no_id_of_an_idle_process() {
 #[test]
 fn rolled_back_event_log_reuses_no_id_of_an_idle_process() {
     check_ids_after_idle_process(|path, contents| fs::write(path, contents).unwrap());
+}
+
+/// Rolls the files `names` back with `restore_file`, after a process that served an event and
+/// contributed to no epoch. `restore_file` gets the file, its old contents and a link to its old inode.
+fn check_rollback_is_reported(names: &[&str], restore_file: fn(&Path, &[u8], &Path)) {
+    let (receiver, mut old_files) = (Receiver::start_receiver(), Vec::new());
+    let settings = format!("detection.allowlist = ['11.0.1.0/24']\n{}", receiver.format_settings());
+    let gateway = TestGateway::start_gateway(&settings);
+    gateway.publish_sources(create_scanners(2));
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32"]);
+    let gateway =
+        gateway.restart_after_change(&receiver.format_settings(), Groups::InStep, |directory| {
+            for path in names.iter().map(|name| directory.join(name)) {
+                fs::hard_link(&path, path.with_extension("link")).unwrap();
+                old_files.push((fs::read(&path).unwrap(), path));
+            }
+        });
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32", "11.0.1.1/32"]);
+    let count_notices = || {
+        let requests = &receiver.state.lock().unwrap().requests;
+        requests.iter().filter(|(_, body)| body["compacted"] == true).count()
+    };
+    assert_eq!(count_notices(), 0, "a plain restart is reported as a loss");
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |_| {
+        for (contents, path) in &old_files {
+            restore_file(path, contents, &path.with_extension("link"));
+        }
+    });
+    gateway.publish_sources(create_scanners(3));
+    wait_until("the receiver has the next event", || {
+        let requests = &receiver.state.lock().unwrap().requests;
+        requests.iter().find_map(|(_, body)| body.to_string().find("11.0.2.1/32"))
+    });
+    assert!(count_notices() > 0, "the webhook is not told of the rollback");
+    receiver.wait_for_prefixes("none", &["11.0.0.1/32", "11.0.2.1/32"]);
+}
+
+#[test]
+fn files_that_are_overwritten_in_place_are_reported_as_a_loss() {
+    for names in [&[EVENT_FILE][..], &[EVENT_FILE, WATERMARK_FILE]] {
+        check_rollback_is_reported(names, |path, contents, _| fs::write(path, contents).unwrap());
+    }
+}
+
+/// A known issue: a snapshot of the block device restores the inodes too, so the disk equals that
+/// after a plain stop.
+#[test]
+#[should_panic(expected = "the webhook is not told of the rollback")]
+fn rollback_of_the_block_device_is_reported_as_a_loss() {
+    check_rollback_is_reported(&[EVENT_FILE, WATERMARK_FILE], |path, contents, old_inode| {
+        fs::write(old_inode, contents).unwrap();
+        fs::rename(old_inode, path).unwrap();
+    });
+}
+
+#[test]
+fn damaged_allowlist_is_replaced_by_its_copy() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    let (entries, path) = (gateway.fetch_json("/v1/allowlist"), "data/allowlist-v1.json");
+    let contents = gateway.read_file(path);
+    fs::write(gateway.get_path(path), contents.replace("11.0.0.1", "11.0.0.3")).unwrap();
+    let gateway = gateway.restart_gateway("");
+    assert_eq!((gateway.fetch_json("/v1/allowlist"), gateway.read_file(path)), (entries, contents));
 }
 
 #[test]

@@ -431,6 +431,7 @@ fn follow_guide(waits_for_versions: bool) {
             "api-read-token",
             "api-token",
             "consortium.toml",
+            "events-v1.checksums",
             "events.jsonl",
             "ledger",
             "outbox-v1",
