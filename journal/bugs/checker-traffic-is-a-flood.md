@@ -15,3 +15,5 @@
 - **Rejected:** Modelling held votes in the checker. Whether a scanner stands out depends on secret noise, so most sources would have become uncertain.
 - **Test:** `crates/sodalis-checker/tests/default_traffic.rs` passes one member's default traffic to `sodalis evaluate`. It fails with either old value. The test on real processes
   did not show the defect, because it sends a fiftieth of the scanners and records.
+
+The clients' ACKs are back, since the [detector no longer judges them](clients-judged-at-each-close.md).

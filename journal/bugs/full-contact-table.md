@@ -25,3 +25,12 @@
 - **Cost:** Up to 10 MiB for each family, within the memory limit. The fraction of a prober's hosts that a full table spares showed the number of contacts in powers of two, and by the times of those steps.
   It now varies continuously with that number. No prober of it has been measured.
 - **Test:** `contacts_of_other_prefixes_hide_no_attackers`.
+
+## Saturated filters hid attackers for good
+
+- **Found by:** The expected failure of the previous fix.
+- **Cause:** Every suspect that is not crafted was spared if it could have been a contact, for as long as the tables stayed full.
+- **Fix:** No peer sends UDP with random ports on both sides, or oversized DNS answers, so a lost contact no longer spares those. Each other suspect's contact is watched exactly from its first epoch. After 160 s without an outbound record or data, it is known to be none. This covers the table of servers too.
+- **Rejected:** A filter for each /24 of the member. It would show a prober which /24s have many peers.
+- **Limit:** The other floods get their votes up to 170 s late, and the reports are incomplete until then. About 14,000 contacts are watched at a time.
+- **Test:** `saturated_contacts_do_not_delay_a_flood_that_no_peer_would_send` and `lasting_flood_is_listed_beside_saturated_contacts_and_asked_servers_are_not`.

@@ -8,3 +8,11 @@
 - **Failed attempt:** Marking also for refused bare segments and HTTPS clients. An independent model that reviewed it showed that 30,000 ordinary ACKs a second then mark every result, which shows their level. Those losses only warn, and remain a known issue.
 - **Cost:** A spoofed flood beyond the table's capacity makes reports incomplete for 600 s.
 - **Test:** `report_is_incomplete_while_the_window_lacks_probes_of_used_space` and `ordinary_bare_segments_leave_the_report_complete`. `flood_beyond_the_memory_limit_releases_only_real_sources` fills this table too, and now expects the mark.
+
+## HTTP clients marked every report
+
+- **Found by:** The same review.
+- **Symptom:** 25,000 sampled SYNs a second to port 80 marked every result, and scanners were indeed lost.
+- **Cause:** A host's only SYN stayed in the table for 600 s, unless it went to port 443.
+- **Fix:** Those to port 80 move to the [compact list](slow-https-scanner.md) too, so the table holds 15 times the rate. Beyond that, and for other ports, a loss still sets the mark.
+- **Test:** `ordinary_http_clients_mark_no_report_and_hide_no_scanner`.

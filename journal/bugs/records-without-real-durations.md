@@ -8,3 +8,12 @@
   while each of its records has no sampling interval above 1, and at least 16 packets of one length. `scaled_single_samples_keep_their_duration` shows it.
 - **Cost:** An exporter with one time field that flushes every few seconds, or that scales by less than 16, needs `export_interval`, and the warning says so.
 - **Test:** `exporter_whose_records_never_last_has_no_times`.
+
+## A restart believed the durations again
+
+- **Found by:** An independent model that tested the fix.
+- **Symptom:** 30 steady servers were published at the first export after three gateways had restarted.
+- **Cause:** The verdict on an exporter was lost with the process.
+- **Fix:** The file of known exporters has it, under a key that release 0.4.0 ignores.
+- **Open:** A new exporter's durations are believed for 65 s. Its records equal true bursts until then, and spreading those would hide every short flood after a start. An exporter with one time field that flushes often still needs `export_interval`: [inferring that](../record-times.md) listed steady senders. Both are expected failures.
+- **Test:** `restarted_decoder_does_not_believe_false_durations_again`, and `restarted_collector_remembers_an_exporter_without_real_durations` in `sodalis-collector`.

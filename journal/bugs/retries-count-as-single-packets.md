@@ -5,3 +5,4 @@
 - **Cause:** A row had only the product of packets and sampling interval, and the rules guessed that 2 to 15 meant retries.
 - **Fix:** A spare bit of the row says whether its record had several packets.
 - **Test:** `single_packet_is_read_from_the_packet_count`.
+- **Regression:** An independent model that tested the fix found that scanners were missed if an exporter multiplies each sample by its interval. An unsampled record of at least 64 packets that lasts 0 ms now counts as one packet. `scaled_sample_counts_as_a_single_packet` shows it.

@@ -7,3 +7,10 @@
 - **Rejected:** Taking the ID until the earlier port is heard again. A real further router behind a relay would then have no warm-up for up to a minute, and its senders could be listed.
 - **Cost:** An exporter that also restarts its sequence has a warm-up for those seconds. Results mark it.
 - **Test:** Three tests in `crates/sodalis-flow/tests/decoding/identity.rs`.
+
+## A restarted sequence still had a warm-up
+
+- **Found by:** The generated test of the table of shapes, once it changed the source port.
+- **Cause:** The earlier port's silence was checked only from the new port's second second on. A flood's senders got a usual rate from the records before that.
+- **Fix:** It is checked at the first datagram.
+- **Open:** Without a pause, the first seconds of a restarted exporter equal those of a further router. `exporter_that_restarts_without_a_pause_keeps_its_id` is an expected failure.

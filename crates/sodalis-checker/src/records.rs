@@ -14,9 +14,6 @@ use crate::workload::{
 };
 
 const ORDINARY_RECORD_COUNT: usize = 100_000;
-/// The detector keeps the clients' records to a flooded destination for 60 s. From 1.4M of them on, it
-/// may reach its default memory limit, and then has to mark the result as `truncated`.
-const MAX_CLIENT_RECORDS_PER_SECOND: u64 = 2000;
 const CLIENT_PORT: u16 = 40_000;
 const SERVER_PORT: u16 = 443;
 
@@ -96,25 +93,15 @@ impl RecordGenerator {
         records
     }
 
-    /// Returns clients' ACKs to the flooded address, and servers' data for the part of
-    /// `records_per_second` beyond `MAX_CLIENT_RECORDS_PER_SECOND`.
-    pub fn create_ordinary_records(&self, seed: u64, records_per_second: u64) -> Vec<FlowRecord> {
+    /// Returns clients' ACKs to the flooded address.
+    pub fn create_ordinary_records(&self, seed: u64) -> Vec<FlowRecord> {
         let mut random = StdRng::seed_from_u64(seed);
         let create_record = |_| {
             let source = Ipv4Addr::from_bits(random.random()).into();
-            let ack = FlowRecord {
+            FlowRecord {
                 tcp_flags: ACK,
                 sampling_interval: USED_SPACE_SAMPLING_INTERVAL,
                 ..create_probe(source, self.used_address, SERVER_PORT)
-            };
-            if random.random_range(0..=records_per_second) <= MAX_CLIENT_RECORDS_PER_SECOND {
-                return ack;
-            }
-            FlowRecord {
-                source_port: SERVER_PORT,
-                destination_port: CLIENT_PORT,
-                packet_bytes: 1500,
-                ..ack
             }
         };
         (0..ORDINARY_RECORD_COUNT).map(create_record).collect()

@@ -50,7 +50,7 @@ fn write_recording(directory: &Path, workload: &Workload, records_per_second: u6
     let [address_space, unused_space] =
         [ADDRESS_SPACE, UNUSED_SPACE].map(|space| space.map(|prefix| prefix.parse().unwrap()));
     let generator = RecordGenerator::new(0, &address_space, &unused_space).unwrap();
-    let ordinary_records = generator.create_ordinary_records(workload.seed, records_per_second);
+    let ordinary_records = generator.create_ordinary_records(workload.seed);
     let mut file = BufWriter::new(File::create(directory.join("edge.ipfix")).unwrap());
     let mut sequence_number = 0;
     for epoch in EPOCHS {

@@ -1,6 +1,7 @@
-//! Keeps a listener's exporters across a restart, so that a silent one still raises its alert.
+//! Keeps a listener's exporters across a restart, so that a silent one still raises its alert, and false durations
+//! are not believed again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ const MAX_RESTORED_COUNT: usize = 16_384;
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct SavedExporters {
     last_arrival_unix_millis: BTreeMap<IpAddr, u64>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    untimed_exporters: BTreeSet<IpAddr>,
 }
 
 pub(super) struct ExporterFile {
@@ -26,6 +29,8 @@ pub(super) struct ExporterFile {
     silent: BTreeMap<IpAddr, u64>,
     /// The time and the number of exporters of the last write.
     saved: (u64, usize),
+    /// The exporters without real durations, as of the last write.
+    pub untimed_exporters: BTreeSet<IpAddr>,
 }
 
 impl ExporterFile {
@@ -37,7 +42,10 @@ impl ExporterFile {
             .unwrap_or_default();
         let min_millis = host.get_unix_millis().saturating_sub(MAX_SILENCE_MILLIS);
         let recent = saved.last_arrival_unix_millis.into_iter().filter(|it| it.1 >= min_millis);
-        Self { host, path, silent: recent.take(MAX_RESTORED_COUNT).collect(), saved: (0, 0) }
+        let silent = BTreeMap::from_iter(recent.take(MAX_RESTORED_COUNT));
+        let mut untimed_exporters = saved.untimed_exporters;
+        untimed_exporters.retain(|address| silent.contains_key(address));
+        Self { host, path, silent, saved: (0, 0), untimed_exporters }
     }
 
     /// Adds the silent exporters to `exporters`, with counters of zero.
@@ -49,6 +57,13 @@ impl ExporterFile {
         exporters.sort_by_key(|exporter| exporter.address);
     }
 
+    /// Makes the next [`Self::save_exporters`] write `addresses`, if they have changed.
+    pub fn set_untimed_exporters(&mut self, addresses: BTreeSet<IpAddr>) {
+        if addresses != self.untimed_exporters {
+            (self.untimed_exporters, self.saved) = (addresses, (0, 0));
+        }
+    }
+
     /// Writes `exporters` if there is a new one, or to renew their times.
     pub async fn save_exporters(&mut self, exporters: &[ExporterHealth]) {
         let now = self.host.get_unix_millis();
@@ -58,7 +73,10 @@ impl ExporterFile {
         }
         self.saved = (now, exporters.len());
         let entries = exporters.iter().map(|it| (it.address, it.last_arrival_unix_millis));
-        let content = SavedExporters { last_arrival_unix_millis: entries.collect() };
+        let content = SavedExporters {
+            last_arrival_unix_millis: entries.collect(),
+            untimed_exporters: self.untimed_exporters.clone(),
+        };
         let (disk, path) = (self.host.get_disk(), self.path.clone());
         let write = move || write_json_file(&*disk, &path, &content);
         if let Err(error) = self.host.run_blocking(write).await {

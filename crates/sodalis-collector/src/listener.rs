@@ -1,6 +1,8 @@
 //! The thread of one socket. It blocks on nothing but that socket.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -41,6 +43,8 @@ pub(super) struct Snapshot {
     pub rejections: Rejections,
     pub forward_failures: u64,
     pub templates: SavedTemplates,
+    /// See [`Decoder::list_untimed_exporters`].
+    pub untimed_exporters: BTreeSet<IpAddr>,
 }
 
 pub(super) struct Listener {
@@ -149,6 +153,7 @@ impl Listener {
             }
             for datagram in payload.chunks(segment_length) {
                 let stream = StreamKey::from_datagram(source, datagram);
+                let stream = (stream, stream.read_sequence_range(datagram));
                 if previous_stream.replace(stream).is_some_and(|previous| previous != stream) {
                     self.counter.count_records(&mut self.records);
                 }
@@ -191,6 +196,7 @@ impl Listener {
             rejections: self.decoder.get_rejections(),
             forward_failures: self.forwarder.failure_count,
             templates: self.decoder.save_templates(),
+            untimed_exporters: self.decoder.list_untimed_exporters(),
         });
     }
 }

@@ -1,5 +1,6 @@
 //! The entry point for datagrams: admission, protocol dispatch and accounting.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
@@ -15,7 +16,7 @@ use crate::durations::DurationTable;
 use crate::exporter::{Arrival, Exporter, RecordTables};
 use crate::health::SkipReason;
 use crate::identity::{ExporterId, IdentityTable, StreamKey};
-use crate::record_times::ClockOffsets;
+use crate::record_times::{ClockOffsets, DurationCheck};
 use crate::selection::Selection;
 use crate::sequence::{Order, SequenceTable};
 use crate::shared_flows::SharedFlowTable;
@@ -60,6 +61,8 @@ struct ExporterTable {
     is_file: bool,
     /// Keyed by exporter address and source address.
     exporters: BoundedMap<(AddressKey, AddressKey), Exporter>,
+    /// See [`Decoder::restore_untimed_exporters`]. Each is removed at its first datagram.
+    untimed_exporters: BTreeSet<IpAddr>,
 }
 
 impl ExporterTable {
@@ -67,7 +70,11 @@ impl ExporterTable {
     fn find_exporter(&mut self, source: IpAddr, address: IpAddr) -> Option<&mut Exporter> {
         self.exporters.get_or_try_insert_with((address.into(), source.into()), || {
             let settings = self.policy.find_settings(source, address)?;
-            Some(Exporter::new(address, settings, self.policy.allows_inference))
+            let mut exporter = Exporter::new(address, settings, self.policy.allows_inference);
+            if self.untimed_exporters.remove(&address) {
+                exporter.duration_check = DurationCheck::create_confirmed();
+            }
+            Some(exporter)
         })
     }
 }
@@ -104,6 +111,7 @@ impl Decoder {
                 policy,
                 is_file: false,
                 exporters: BoundedMap::new(MAX_EXPORTERS),
+                untimed_exporters: BTreeSet::new(),
             },
             templated,
             tables: RecordTables {
@@ -411,6 +419,18 @@ impl Decoder {
     /// Continues after the process that saved `saved`.
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
         self.templated.restore_templates(saved);
+    }
+
+    /// Returns the exporters whose records have proved to state no real durations.
+    pub fn list_untimed_exporters(&self) -> BTreeSet<IpAddr> {
+        let exporters = self.table.exporters.iter_entries().map(|(_, exporter)| exporter);
+        let untimed = exporters.filter(|it| it.duration_check.has_false_durations());
+        untimed.map(|it| it.health.address).chain(self.table.untimed_exporters.clone()).collect()
+    }
+
+    /// Takes the result of [`Self::list_untimed_exporters`] from an earlier process.
+    pub fn restore_untimed_exporters(&mut self, addresses: BTreeSet<IpAddr>) {
+        self.table.untimed_exporters = addresses;
     }
 
     /// Takes the definitions of `lookahead` that apply at `now_unix_millis`.

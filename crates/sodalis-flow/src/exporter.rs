@@ -66,7 +66,7 @@ pub(crate) struct Exporter {
     pub start_reset_balance: i8,
     /// Whether it has metered some flow both on ingress and on egress.
     has_duplicates: bool,
-    duration_check: DurationCheck,
+    pub duration_check: DurationCheck,
     allows_inference: bool,
     first_arrival_unix_millis: Option<u64>,
     /// The datagrams and rows so far.

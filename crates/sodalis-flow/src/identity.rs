@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use crate::bounded_map::BoundedMap;
 use crate::datagram::ExportProtocol;
+use crate::interleaving::{MAX_SEQUENCE_STEP, Sequences};
 use crate::sflow;
 use crate::templated::Version;
 
@@ -16,8 +17,6 @@ const MIN_PORT_LIFETIME_MILLIS: u64 = 2000;
 const MAX_PORT_IDLE_MILLIS: u64 = 65_000;
 /// The ports of one stream that a new port can replace.
 const MAX_LASTING_PORT_COUNT: usize = 64;
-/// A higher step of the sequence number is a loss or a restart, and not the records of one datagram.
-const MAX_SEQUENCE_STEP: u32 = 4096;
 /// A sequence continues on another port within this many datagrams.
 const MAX_SKIPPED_DATAGRAM_COUNT: u32 = 4;
 
@@ -36,8 +35,8 @@ impl From<IpAddr> for ExporterId {
     }
 }
 
-/// The fields that name a datagram's sender. Consecutive datagrams with equal keys come from the
-/// same exporter.
+/// The fields that name a datagram's sender. Consecutive datagrams with equal keys, and equal results of
+/// [`Self::read_sequence_range`], come from the same exporter.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct StreamKey {
     /// The ID of the sFlow agent's address, or else of the source address.
@@ -68,6 +67,12 @@ impl StreamKey {
             protocol,
             port: source.port(),
         }
+    }
+
+    /// Returns a value that differs between the interleaved sequences of several exporters.
+    #[inline]
+    pub fn read_sequence_range(self, datagram: &[u8]) -> u32 {
+        self.read_sequence_number(datagram).unwrap_or(0) / MAX_SEQUENCE_STEP
     }
 
     fn read_sequence_number(self, datagram: &[u8]) -> Option<u32> {
@@ -135,11 +140,16 @@ pub(crate) struct IdentityTable {
     ports: BoundedMap<StreamKey, PortState>,
     /// For each key with port 0, its ports that have been in lasting use.
     lasting_ports: BoundedMap<StreamKey, VecDeque<u16>>,
+    sequences: BoundedMap<StreamKey, Sequences>,
 }
 
 impl IdentityTable {
     pub fn new() -> Self {
-        Self { ports: BoundedMap::new(MAX_STREAMS), lasting_ports: BoundedMap::new(MAX_STREAMS) }
+        Self {
+            ports: BoundedMap::new(MAX_STREAMS),
+            lasting_ports: BoundedMap::new(MAX_STREAMS),
+            sequences: BoundedMap::new(MAX_STREAMS),
+        }
     }
 
     pub fn identify_stream(
@@ -149,6 +159,18 @@ impl IdentityTable {
         arrival_millis: u64,
     ) -> ExporterId {
         let sequence_number = key.read_sequence_number(datagram).unwrap_or(0);
+        let sequences = self.sequences.get_or_insert_with(key, Sequences::default);
+        let index = sequences.identify_exporter(sequence_number, arrival_millis);
+        let ExporterId(port_id) = self.identify_port(key, sequence_number, arrival_millis);
+        ExporterId(port_id ^ u64::from(index).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    fn identify_port(
+        &mut self,
+        key: StreamKey,
+        sequence_number: u32,
+        arrival_millis: u64,
+    ) -> ExporterId {
         let Some(state) = self.ports.get_mut(&key) else {
             return self.add_port(key, sequence_number, arrival_millis);
         };
@@ -194,9 +216,10 @@ impl IdentityTable {
     ) -> ExporterId {
         let is_recent =
             |it: &PortState| arrival_millis.abs_diff(it.last_millis) <= MAX_PORT_IDLE_MILLIS;
-        if let Some(earlier) =
-            self.take_port(key, |it| is_recent(it) && it.is_continued_by(sequence_number))
-        {
+        let is_replaced = |it: &PortState| {
+            is_recent(it) && (it.is_continued_by(sequence_number) || it.has_stopped(arrival_millis))
+        };
+        if let Some(earlier) = self.take_port(key, is_replaced) {
             let max_gap_millis =
                 earlier.max_gap_millis.max(arrival_millis.abs_diff(earlier.last_millis));
             let state = PortState {

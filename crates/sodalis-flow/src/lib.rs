@@ -17,6 +17,7 @@ mod exporter;
 mod file;
 mod health;
 mod identity;
+mod interleaving;
 mod netflow5;
 mod packet;
 mod policy;

@@ -94,6 +94,15 @@ pub(crate) struct DurationCheck {
 }
 
 impl DurationCheck {
+    /// Returns the check of an exporter whose durations an earlier process has found to be false.
+    pub fn create_confirmed() -> Self {
+        Self { has_unscaled_record: true, is_confirmed: true, ..Self::default() }
+    }
+
+    pub fn has_false_durations(&self) -> bool {
+        self.is_confirmed && self.has_unscaled_record && !self.has_real_duration
+    }
+
     /// Removes the durations of those `records` of one datagram that have several packets, if they are false.
     #[inline]
     pub fn remove_false_durations(

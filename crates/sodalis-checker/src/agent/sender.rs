@@ -50,8 +50,7 @@ impl Sender {
         let generator =
             RecordGenerator::new(member_index, &collector.address_space, &collector.unused_space)
                 .with_context(|| format!("cannot create records for {}", collector.name))?;
-        let ordinary_records =
-            generator.create_ordinary_records(agent.workload.seed, records_per_second);
+        let ordinary_records = generator.create_ordinary_records(agent.workload.seed);
         collector.enter_namespace()?;
         Ok(Self {
             member: member.to_owned(),

@@ -419,3 +419,12 @@ async fn successor_that_starts_at_once_is_no_second_process() {
     run_epoch(&gateway, 3, &[&uplink]).await;
     assert_eq!(run_epoch(&gateway, 4, &[&uplink]).await, [WindowGap]);
 }
+
+#[test]
+#[should_panic(expected = "the window gap ends before the flood window")]
+fn window_gap_lasts_as_long_as_the_flood_window() {
+    let mut configuration = TestConsortium::new(5).consortium.get_latest().clone();
+    configuration.detection.scan_window_seconds = 30;
+    let first_epoch = configuration.get_first_input_epoch(FIRST_EPOCH + 5);
+    assert!(first_epoch <= FIRST_EPOCH, "the window gap ends before the flood window");
+}

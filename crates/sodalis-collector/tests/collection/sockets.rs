@@ -297,3 +297,29 @@ async fn collector_process_downloads_only_the_changes_of_the_watched_sources() {
     (0..9).for_each(|first_index| set_sources(&gateway, first_index));
     wait_for_assignment(&gateway).await;
 }
+
+#[tokio::test]
+async fn restarted_collector_remembers_an_exporter_without_real_durations() {
+    let gateway = TestGateway::start_gateway();
+    let (collector, address) = start_embedded(&gateway, &create_settings());
+    collector.stop_listeners().await;
+    let path = format!("exporters-v1-127.0.0.1-{}.json", address.port());
+    let content = format!(
+        r#"{{"last_arrival_unix_millis": {{"127.0.0.1": {}}}, "untimed_exporters": ["127.0.0.1"]}}"#,
+        u64::MAX
+    );
+    sodalis_host::write_durably(&*gateway.host.get_disk(), &path, &[content.as_bytes()]).unwrap();
+    // The second process reads the file that the first has written.
+    for _ in 0..2 {
+        let settings = CollectorSettings { listen: vec![address], ..create_settings() };
+        let (collector, _) = start_embedded(&gateway, &settings);
+        let probe =
+            FlowRecord::new_tcp_syn([11, 0, 0, 7].into(), UNUSED_ADDRESS.parse().unwrap(), 23);
+        wait_for_records(&gateway, 0).await;
+        let mut exporter = create_exporter(address, Format::Netflow5);
+        exporter.export_records(&[FlowRecord { packets: 12, ..probe }], 1_800_000_000_000).unwrap();
+        wait_for_records(&gateway, 1).await;
+        assert_eq!(list_listeners(&gateway)[0].exporters[0].counters.records_without_times, 1);
+        collector.stop_listeners().await;
+    }
+}

@@ -25,6 +25,8 @@ const DOUBTS_PER_INNOCENT: u32 = 32;
 const DOUBTS_PER_SLOW_SENDER: u32 = 2;
 /// The suspects that are known to be no contacts, from which the other suspects of their group are none either.
 const MIN_VERIFIED_SUSPECT_COUNT: u32 = 16;
+/// The innocent hosts of one source whose control packets surge, from which its other hosts are taken to retry too.
+const MIN_RETRYING_HOST_COUNT: u32 = 4;
 /// The load in packets from which three bulk transfers are a flood.
 const OVERWHELMING_LOAD: f32 = 3.0;
 /// The load from which one sender of SYN-ACKs or of unserved packets suffices, which is a whole threshold.
@@ -163,6 +165,8 @@ struct Survey {
     crowds: CrowdSurvey,
     /// See [`Senders::unjudged_count`].
     unjudged_count: usize,
+    /// See [`Senders::dropped_contacts`].
+    dropped_contacts: Vec<u32>,
 }
 
 /// Sets [`Senders::is_attributed`] in all `partitions`. The `flooded_keys` exceed their threshold
@@ -194,6 +198,7 @@ pub fn attribute_floods<F: AddressFamily>(
         let floods = select_floods(&surveys);
         for (senders, survey) in partitions.iter_mut().zip(surveys) {
             senders.unjudged_count = senders.unjudged_count.max(survey.unjudged_count);
+            senders.dropped_contacts.extend(survey.dropped_contacts);
             let is_flooder = |Suspect { key, suspicion, .. }: &Suspect| {
                 floods.get(key).is_some_and(|flood| flood.includes_suspect(suspicion))
                     // Only a shared length ties a slow stream to the flood.
@@ -222,7 +227,8 @@ fn judge_senders<F: AddressFamily>(
 ) -> Survey {
     let (mut survey, mut rows) = (Survey::default(), Vec::new());
     let get_target = |row: &FloodRow<F>| (scope.get_target(row), row.vector);
-    for sender in &senders.senders {
+    let mut retrying_counts = HashMap::<_, u32>::default();
+    for sender in senders.senders.iter().filter(|it| it.needs_verdict) {
         let mut end = sender.rows.start;
         for run in senders.rows[sender.rows.clone()].chunk_by(|a, b| get_target(a) == get_target(b))
         {
@@ -252,13 +258,26 @@ fn judge_senders<F: AddressFamily>(
                     cast_doubt(vector, Shape::OtherStream);
                     cast_doubt(vector, Shape::ManyFlows);
                 }
-                Verdict::Innocent(shape) => cast_doubt(vector, shape),
+                Verdict::Innocent(shape) => {
+                    cast_doubt(vector, shape);
+                    if shape == Shape::Control && sender.growth > MIN_GROWTH {
+                        let key = (rows[0].get_source(), (target, vector, shape));
+                        *retrying_counts.entry(key).or_default() += 1;
+                    }
+                }
                 Verdict::Suspect(shape, suspicion) => {
                     let surge = scope.find_surge(&rows[0], context.surges);
                     let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
                     let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
-                    if is_trusted || (is_initial && !shape.is_unambiguous()) {
+                    if is_trusted
+                        || (is_initial && !shape.is_unambiguous() && !suspicion.is_crafted)
+                    {
                         continue;
+                    }
+                    if suspicion.may_be_requested && context.contacts.is_sampled() {
+                        survey
+                            .dropped_contacts
+                            .extend(context.contacts.list_dropped_contacts(&rows));
                     }
                     survey.crowds.add_suspect(scope.get_key(&rows[0]), &rows, &suspicion);
                     let mut add_suspect = |shape, suspicion| {
@@ -274,6 +293,11 @@ fn judge_senders<F: AddressFamily>(
             }
         }
     }
+    // Among a provider's many proxies, sampling leaves some without any sign of their connections.
+    survey.suspects.retain(|Suspect { key, rows, suspicion }| {
+        let count = retrying_counts.get(&(senders.rows[rows.start].get_source(), *key));
+        suspicion.is_crafted || count.is_none_or(|&it| it < MIN_RETRYING_HOST_COUNT)
+    });
     survey
 }
 
@@ -395,8 +419,8 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
         group.all.merge_suspects(&part.all);
         group.certain.merge_suspects(&part.certain);
     }
-    // One attack often uses many kinds of reflector, so their loads add up.
-    let mut reflected_loads = HashMap::<u128, f32>::default();
+    // The load of each target's reflectors of one kind of request, and for `None` of all.
+    let mut reflected_loads = HashMap::<(u128, Option<Vector>), f32>::default();
     let mut candidates = Vec::new();
     for (key @ (target, vector, shape), group) in groups {
         let Group { is_flooded, doubt_count, all, certain } = group;
@@ -422,8 +446,10 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
         if !can_join {
             continue;
         }
-        if shape.is_reflection() {
-            *reflected_loads.entry(target).or_default() += load;
+        for part in
+            [Some(get_request_vector(vector)), None].into_iter().filter(|_| shape.is_reflection())
+        {
+            *reflected_loads.entry((target, part)).or_default() += load;
         }
         candidates.push((
             key,
@@ -431,10 +457,20 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
             Flood { needs_certainty, ports: suspects.find_flooded_ports() },
         ));
     }
-    candidates.retain(|&((target, _, shape), load, _)| {
-        (if shape.is_reflection() { reflected_loads[&target] } else { load }) >= 1.0
+    candidates.retain(|&((target, vector, shape), load, _)| match shape {
+        // One attack often uses many kinds of amplifier. Monitors and pollers get the other answers too.
+        Shape::Amplified if vector != Vector::Snmp => reflected_loads[&(target, None)] >= 1.0,
+        _ if shape.is_reflection() => {
+            reflected_loads[&(target, Some(get_request_vector(vector)))] >= 1.0
+        }
+        _ => load >= 1.0,
     });
     candidates.into_iter().map(|(key, _, flood)| (key, flood)).collect()
+}
+
+/// Returns one vector for all answers to the same forged requests. A closed port resets a SYN.
+fn get_request_vector(vector: Vector) -> Vector {
+    if matches!(vector, Vector::SynAck | Vector::TcpReply) { Vector::Syn } else { vector }
 }
 
 /// Recognizes reflection on any port: many new sources send to one target of `scope` from one UDP port. Game

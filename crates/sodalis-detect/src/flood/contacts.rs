@@ -6,6 +6,7 @@
 //! Each kind of contact has its own table. A full one keeps a sample by hash, so it still knows exactly for some
 //! senders whether they are contacts, and [`super::attribution`] judges the others by those.
 //! A full table of peers also gets a Bloom filter, which shows that most other senders are no contacts.
+//! The remaining suspects are watched one by one.
 
 use std::mem;
 
@@ -20,6 +21,7 @@ use super::classify::{
     is_reflection_port,
 };
 use super::row::{FloodRow, FlowKind};
+use super::watched_contacts::WatchedContacts;
 use crate::address::AddressFamily;
 use crate::count::counter::FamilyCounts;
 use crate::settings::{Rules, Structure};
@@ -28,6 +30,8 @@ use crate::settings::{Rules, Structure};
 const SLOT_BYTES: usize = 5;
 /// The six filters of a family take 1% of its memory, which [`Rules::get_budget_bytes`] leaves unassigned.
 const FILTER_BUDGET_DIVISOR: usize = 30;
+/// The watched contacts are at most this part of a table of requests.
+const WATCH_CAPACITY_DIVISOR: usize = 32;
 /// Set in the contacts of servers. They are many, and a collision with one would excuse any suspect.
 const IS_SERVER: u32 = 1 << 31;
 /// Set in those of [`FamilyCounts::datagram_contacts`] that are of [`ContactKind::Request`].
@@ -111,6 +115,22 @@ pub fn is_voluntary(record: &FlowRecord) -> bool {
     }
 }
 
+/// Returns the contact of the sender of `rows` as a server, if its data would excuse them.
+fn find_server_contact<F: AddressFamily>(rows: &[FloodRow<F>]) -> Option<u32> {
+    matches!(rows[0].vector, Vector::SynAck | Vector::TcpReply)
+        .then(|| hash_server(rows[0].get_host()))
+}
+
+/// Returns the contact that would excuse `row`, if it `is_unknown` to both tables that could have it.
+fn find_unknown_peer<F: AddressFamily>(
+    row: &FloodRow<F>,
+    is_unknown: impl Fn(ContactKind, u32) -> bool,
+) -> Option<u32> {
+    let contact = hash_peer(row.get_host(), row.get_destination_prefix());
+    let kinds = [ContactKind::from_row(row), ContactKind::Connection];
+    kinds.into_iter().all(|kind| is_unknown(kind, contact)).then_some(contact)
+}
+
 /// A Bloom filter with three bits of one word for each contact.
 struct ContactFilter {
     words: Vec<u64>,
@@ -189,6 +209,7 @@ impl Generation {
 pub struct Contacts {
     /// For each [`ContactKind`], the current generation and the previous one.
     tables: [[Generation; 2]; ContactKind::COUNT],
+    watched: WatchedContacts,
     /// The epochs since the current generations were empty.
     age: u32,
     /// The closed epochs since a restart has lost all contacts.
@@ -216,30 +237,58 @@ impl Contacts {
                 tagged & !IS_REQUEST,
             );
         }
+        self.watched.add_contacts(counts.contacts.iter().map(|it| it.0));
     }
 
     pub fn contains_contact(&self, contact: u32) -> bool {
         self.tables.iter().flatten().any(|it| it.contacts.contains(&contact))
+            || self.watched.contains_contact(contact)
+    }
+
+    /// Returns the contacts that would excuse the `rows` of one sender, if a full table may have dropped them.
+    pub fn list_dropped_contacts<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> Vec<u32> {
+        let is_dropped = |kind: ContactKind, contact| {
+            self.tables[kind as usize].iter().any(|it| it.may_have_dropped_contact(contact))
+        };
+        let server = find_server_contact(rows).filter(|&it| is_dropped(ContactKind::Server, it));
+        let peers = rows.iter().filter_map(|row| find_unknown_peer(row, is_dropped));
+        let mut contacts = Vec::from_iter(peers.chain(server));
+        contacts.dedup();
+        contacts
+    }
+
+    pub fn watch_contacts(&mut self, contacts: &[u32], rules: &Rules) {
+        let capacity = ContactKind::Request.get_capacity(rules) / WATCH_CAPACITY_DIVISOR;
+        contacts.iter().for_each(|&contact| self.watched.watch_contact(contact, capacity));
     }
 
     /// Returns whether a contact that would excuse the `rows` of one sender may have been lost.
-    pub fn may_lack_contact<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> bool {
-        self.is_contact_unknown(rows, |generation, contact| !generation.covers_contact(contact))
+    pub fn may_lack_contact<F: AddressFamily>(&self, rows: &[FloodRow<F>], rules: &Rules) -> bool {
+        self.is_contact_unknown(rows, rules, |generation, contact| {
+            !generation.covers_contact(contact)
+        })
     }
 
     /// Returns whether the filters leave it possible that the contact of any of `rows` has been lost.
-    pub fn may_have_dropped_contact<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> bool {
-        rows.chunks(1).any(|row| self.is_contact_unknown(row, Generation::may_have_dropped_contact))
+    pub fn may_have_dropped_contact<F: AddressFamily>(
+        &self,
+        rows: &[FloodRow<F>],
+        rules: &Rules,
+    ) -> bool {
+        rows.chunks(1)
+            .any(|row| self.is_contact_unknown(row, rules, Generation::may_have_dropped_contact))
     }
 
     /// `is_unknown` returns whether one generation cannot tell if it had a contact.
     fn is_contact_unknown<F: AddressFamily>(
         &self,
         rows: &[FloodRow<F>],
+        rules: &Rules,
         is_unknown: impl Fn(&Generation, u32) -> bool,
     ) -> bool {
         let is_uncovered = |kind: ContactKind, contact| {
             self.tables[kind as usize].iter().any(|it| is_unknown(it, contact))
+                && !self.watched.covers_contact(contact, rules)
         };
         let peer_tables = &self.tables[ContactKind::Connection as usize];
         let has_outbound_flows = peer_tables.iter().any(|it| !it.contacts.is_empty());
@@ -247,13 +296,8 @@ impl Contacts {
             rows.iter().all(|row| row.get_span().oldest > age.saturating_mul(TICKS_PER_EPOCH))
         };
         (has_outbound_flows && self.restart_age.is_some_and(precedes_restart))
-            || (matches!(rows[0].vector, Vector::SynAck | Vector::TcpReply)
-                && is_uncovered(ContactKind::Server, hash_server(rows[0].get_host())))
-            || rows.iter().all(|row| {
-                let contact = hash_peer(row.get_host(), row.get_destination_prefix());
-                is_uncovered(ContactKind::from_row(row), contact)
-                    && is_uncovered(ContactKind::Connection, contact)
-            })
+            || find_server_contact(rows).is_some_and(|it| is_uncovered(ContactKind::Server, it))
+            || rows.iter().all(|row| find_unknown_peer(row, is_uncovered).is_some())
     }
 
     /// Returns whether a table has been full, and keeps only a sample.
@@ -267,6 +311,7 @@ impl Contacts {
 
     pub fn open_epoch(&mut self, rules: &Rules) {
         self.restart_age = self.restart_age.map(|age| age.saturating_add(1));
+        self.watched.open_epoch(rules);
         self.age += 1;
         if self.age >= rules.bucket_count {
             for [current, previous] in &mut self.tables {

@@ -7,6 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, TICKS_PER_EPOCH, UsualArrivals, Volume};
 use super::classify::Purpose;
+use super::feeds::MAX_SILENCE_SECONDS;
 use super::light_senders::LightSenders;
 use super::row::{FloodRow, FlowKind, sum_samples};
 use super::traffic_key::{Destination, TrafficKey};
@@ -111,6 +112,9 @@ struct Traffic {
     samples: f32,
     packets: f32,
     warm_up: Option<Box<WarmUp>>,
+    /// The part of a warm-up that the baseline seemed to have from a silent feed, and the epochs for which that
+    /// feed can return. If it does, the new feed has not replaced it.
+    withheld: (Volume, u32),
     /// The candidate of Boyer and Moore's majority vote among the destinations of those records, and its lead.
     main_address: (u128, f32),
     /// A limit on the baseline's rise, and the epochs until the flood's last bucket is complete.
@@ -155,6 +159,21 @@ impl Traffic {
             peak = peak.combine_with(threshold * MAX_INITIAL_CONTROL_TRAFFIC, f32::min);
         }
         (peak - *added).combine_with(Volume::ZERO, f32::max)
+    }
+
+    /// Must follow the open epoch's `initial_rise`, and precede any other change of the baseline.
+    fn update_withheld(&mut self, initial_rise: Volume, rules: &Rules) {
+        let (volume, epoch_count) = self.withheld;
+        self.withheld = match self.warm_up.as_deref() {
+            Some(WarmUp { buckets, added: Some(added), .. }) => {
+                let rest =
+                    (buckets.find_peak() - *added).combine_with(volume, f32::max) - initial_rise;
+                let epoch_count = MAX_SILENCE_SECONDS as u32 / rules.epoch_seconds;
+                (rest.combine_with(Volume::ZERO, f32::max), epoch_count)
+            }
+            None if epoch_count > 0 => (volume, epoch_count - 1),
+            _ => Default::default(),
+        };
     }
 }
 
@@ -267,6 +286,14 @@ impl Destinations {
             row.add_to_buckets(&mut warm_up.buckets);
             let index = ((row.get_span().oldest - 1) / TICKS_PER_EPOCH) as usize;
             warm_up.start_index = Some(warm_up.start_index.map_or(index, |it| it.min(index)));
+        }
+        if row.is_returning() {
+            let rate = row.get_volume() * (1.0 / row.get_span().count_epochs());
+            let rise = rate.combine_with(traffic.withheld.0, f32::min);
+            traffic.baseline += rise;
+            traffic.withheld.0 = traffic.withheld.0 - rise;
+            let added = traffic.warm_up.as_mut().and_then(|it| it.added.as_mut());
+            added.into_iter().for_each(|added| *added += rise);
         }
         traffic.has_used_space |= !row.has_unused_destination();
         if key.is_region() {
@@ -433,6 +460,7 @@ impl Destinations {
             traffic.max_sampling_interval = 0.0;
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
+            traffic.update_withheld(initial_rise, rules);
             if rules.has_baselines() && traffic.rise_limit.is_none() {
                 let rise_weight =
                     if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };

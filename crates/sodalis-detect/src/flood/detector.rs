@@ -65,15 +65,15 @@ impl FloodDetector {
         self.ipv6.contacts.add_contacts(&counts.ipv6, rules);
         for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
             let warm_epoch_count =
-                if rules.has_baselines() { self.feeds.add_run(run) } else { u32::MAX };
+                if rules.has_baselines() { self.feeds.add_run(run, rules) } else { u32::MAX };
             let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
             let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
-            let feed = (run, warm_epoch_count);
+            let (feed, is_returning) = ((run, warm_epoch_count), self.feeds.is_returning(run));
             for (part, count) in self.spaces.0.split_observations(ipv4, feed, &self.feeds) {
-                self.ipv4.add_observations(part, count, rules);
+                self.ipv4.add_observations(part, count, is_returning, rules);
             }
             for (part, count) in self.spaces.1.split_observations(ipv6, feed, &self.feeds) {
-                self.ipv6.add_observations(part, count, rules);
+                self.ipv6.add_observations(part, count, is_returning, rules);
             }
         }
         self.coverage.has_records |= counts.has_records;

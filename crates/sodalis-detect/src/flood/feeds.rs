@@ -15,7 +15,9 @@ use sodalis_protocol::Epoch;
 use crate::settings::{MIN_WARM_UP_EPOCHS, Rules};
 
 /// A feed gets another warm-up after it has been silent for this long.
-const MAX_SILENCE_SECONDS: u64 = 1800;
+pub const MAX_SILENCE_SECONDS: u64 = 1800;
+/// An exporter sends each of its flows within this time.
+const MAX_EXPORT_INTERVAL_SECONDS: u32 = 65;
 /// Further feeds get no warm-up.
 pub const MAX_FEED_COUNT: usize = 1 << 16;
 /// The bit of [`FeedRun::feed`] that is set if the records state their sampling interval.
@@ -115,6 +117,40 @@ struct Feed {
     has_interval: bool,
     /// The last closed epoch with a record of it, or `None` if the open epoch has one.
     last_epoch: Option<Epoch>,
+    #[serde(skip)]
+    pauses: Pauses,
+}
+
+/// The epochs without a record of one feed, as far as this process has seen them.
+#[derive(Clone, Copy, Default)]
+struct Pauses {
+    observed_count: u32,
+    /// The length of the current pause, and of the longest one that was no outage.
+    length: u32,
+    usual_length: u32,
+    /// The epochs for which its flows are still returning after an outage.
+    return_count: u32,
+}
+
+impl Pauses {
+    /// Returns the length of the current pause, if it was an outage. An exporter with a new source port gets
+    /// its feed back within three export intervals.
+    fn end_pause(&mut self, max_interval: u32) -> Option<u32> {
+        let length = std::mem::take(&mut self.length);
+        let is_known = self.observed_count.saturating_sub(length) >= max_interval;
+        let interval = if is_known { self.usual_length + 1 } else { max_interval };
+        if length > 3 * interval {
+            return Some(length);
+        }
+        self.usual_length = self.usual_length.max(length).min(max_interval);
+        None
+    }
+
+    fn close_epoch(&mut self, is_silent: bool) {
+        self.observed_count = self.observed_count.saturating_add(1);
+        self.length += u32::from(is_silent);
+        self.return_count = self.return_count.saturating_sub(1);
+    }
 }
 
 impl Feed {
@@ -134,20 +170,38 @@ pub struct Feeds {
 impl Feeds {
     /// Records the feed of `run`. Returns the epochs from the end of its warm-up to the end of the open
     /// epoch, which is 0 during the warm-up.
-    pub fn add_run(&mut self, run: &FeedRun) -> u32 {
+    pub fn add_run(&mut self, run: &FeedRun, rules: &Rules) -> u32 {
         let (key, has_interval) = (run.feed & !HAS_INTERVAL, run.feed & HAS_INTERVAL != 0);
         if self.feeds.len() >= MAX_FEED_COUNT && !self.feeds.contains_key(&key) {
             return u32::MAX;
         }
-        let new_feed =
-            Feed { age: 0, warm_age: MIN_WARM_UP_EPOCHS, has_interval, last_epoch: None };
+        let new_feed = Feed {
+            age: 0,
+            warm_age: MIN_WARM_UP_EPOCHS,
+            has_interval,
+            last_epoch: None,
+            pauses: Pauses::default(),
+        };
         let feed = self.feeds.entry(key).or_insert(new_feed);
         // Until now its rates were too low by the interval.
         if has_interval && !feed.has_interval {
             *feed = new_feed;
         }
         feed.last_epoch = None;
-        feed.count_warm_epochs()
+        let max_interval = MAX_EXPORT_INTERVAL_SECONDS.div_ceil(rules.epoch_seconds);
+        let (warm_count, observed_count) = (feed.count_warm_epochs(), feed.pauses.observed_count);
+        if let Some(length) = feed.pauses.end_pause(max_interval) {
+            let max_count = observed_count.min(length + MIN_WARM_UP_EPOCHS);
+            if self.feeds.values().any(|other| other.pauses.observed_count < max_count) {
+                self.feeds.entry(key).and_modify(|it| it.pauses.return_count = max_interval);
+            }
+        }
+        warm_count
+    }
+
+    /// Returns whether the feed of `run` has just returned from an outage during which another feed began.
+    pub fn is_returning(&self, run: &FeedRun) -> bool {
+        self.feeds.get(&(run.feed & !HAS_INTERVAL)).is_some_and(|it| it.pauses.return_count > 0)
     }
 
     /// Returns the same for the [`FeedRun::feed`] `id`, if that feed is known and has counted at the same scale.
@@ -181,6 +235,7 @@ impl Feeds {
             self.last_epoch = Some(epoch);
         }
         for feed in self.feeds.values_mut() {
+            feed.pauses.close_epoch(feed.last_epoch.is_some());
             feed.last_epoch.get_or_insert(epoch);
             let added_age = if feed.age > 0 && !has_loss { elapsed_epochs as u32 } else { 1 };
             feed.age = feed.age.saturating_add(added_age * u32::from(coverage.has_records));

@@ -31,11 +31,13 @@ mod senders;
 mod shapes;
 mod space_changes;
 mod table;
+mod tcp_clients;
 mod tracker;
 pub mod traffic_key;
 mod usual_rates;
 mod verdicts;
 mod votes;
+mod watched_contacts;
 
 pub use detector::{FloodDetector, SavedFloods};
 

@@ -4,9 +4,11 @@
 //! range are Poisson distributed. The mean is estimated from the prefix's neighbours in its source, in
 //! its *zone* of 16 sources, and in its *block* of 256 sources. The highest estimate applies.
 
-use super::buckets::TICKS_PER_EPOCH;
+use foldhash::HashMap;
+
+use super::buckets::{Span, TICKS_PER_EPOCH};
 use super::classify::Purpose;
-use super::row::{FloodRow, split_by_prefix, sum_samples};
+use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::{RaisedZones, SOURCES_PER_BLOCK, compute_poisson_quantile};
 use crate::scan::row::COUNT_SCALE;
@@ -28,6 +30,12 @@ const MAX_DRAW_SAMPLES: f32 = 4.0;
 const MIN_BURST_HOST_COUNT: usize = 32;
 /// The longest record of a single burst.
 const MAX_BURST_TICKS: u32 = TICKS_PER_EPOCH / 8;
+/// The fewest samples of a flow whose ports are its host's own. Chance gives no single host so many draws of one port.
+pub const MIN_OWN_FLOW_SAMPLES: f32 = 10.0;
+/// The part of a host's samples that such flows must have. The rest may be forged.
+const MIN_OWN_FLOW_FRACTION: f32 = 7.0 / 8.0;
+/// The most such flows of a host. A spoofer that counts up its addresses and ports has more.
+const MAX_OWN_FLOW_COUNT: usize = 8;
 /// The bits by which a zone is shorter than a source, and a block than a zone.
 const RANGE_BITS: u32 = 4;
 
@@ -160,7 +168,8 @@ fn count_draws<F: AddressFamily>(rows: &[FloodRow<F>], draw_size: DrawSize) -> f
 
 /// The size is above 1 if a spoofer in `block` sends several packets from each address.
 fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>]) -> DrawSize {
-    let small = block.iter().map(|row| row.samples).filter(|&it| it <= MAX_DRAW_SAMPLES);
+    let records = block.iter().filter(|row| !row.is_folded());
+    let small = records.map(|row| row.samples).filter(|&it| it <= MAX_DRAW_SAMPLES);
     let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
     if 2 * count < block.len()
         && let Some(samples) = find_burst_samples(block)
@@ -173,8 +182,8 @@ fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>]) -> DrawSize {
     DrawSize { typical, max: MAX_DRAW_SAMPLES }
 }
 
-/// Returns the samples of a burst, if the heavy records of `block` have different multiples of them, and those
-/// with only one burst are short.
+/// Returns the samples of a burst, if the heavy records of `block`, or of its hosts in the open epoch, have
+/// different multiples of them, and the records with only one burst are short.
 fn find_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
     let compute_gcd = |mut divisor: u32, mut remainder: u32| {
         while remainder > 0 {
@@ -188,9 +197,14 @@ fn find_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
         row.get_span().oldest - row.get_span().newest <= MAX_BURST_TICKS || row.is_folded()
     };
     let is_dense = |zone| split_by_prefix(zone, 0).nth(MIN_BURST_HOST_COUNT - 1).is_some();
+    let has_varying_record_counts = || {
+        let is_counted = |row: &&FloodRow<F>| row.is_current() && is_heavy_flow(row);
+        let counts = split_by_prefix(block, 0).map(|rows| rows.iter().filter(is_counted).count());
+        counts.clone().filter(|&count| count > 0).min() < counts.max()
+    };
     (samples > 1.0
         && heavy.clone().filter(|row| row.samples == samples).all(is_short)
-        && heavy.any(|row| row.samples > samples)
+        && (heavy.any(|row| row.samples > samples) || has_varying_record_counts())
         && split_by_prefix(block, 2 * F::LEVEL_BITS + RANGE_BITS).any(is_dense))
     .then_some(samples)
 }
@@ -202,7 +216,36 @@ fn has_even_flows<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
     max - min <= min.sqrt() && rows.iter().all(is_heavy_flow)
 }
 
-fn is_heavy_flow<F: AddressFamily>(row: &FloodRow<F>) -> bool {
+/// Returns the hosts of one source whose `rows` are a few lasting flows with ports that no other host uses, in
+/// ascending order. A spoofer's fixed ports are shared by all its addresses, and its random ports do not recur.
+pub fn list_hosts_with_own_ports<F: AddressFamily>(rows: &[FloodRow<F>]) -> Vec<u64> {
+    if split_by_prefix(rows, 0).nth(MIN_HOST_COUNT - 1).is_none() {
+        return Vec::new();
+    }
+    let get_ports = |row: &FloodRow<F>| (row.source_port, row.port);
+    let mut sorted_rows = rows.to_vec();
+    sorted_rows.sort_unstable_by_key(get_ports);
+    let mut totals = HashMap::<_, (usize, f32)>::default();
+    for flow in sorted_rows.chunk_by(|a, b| get_ports(a) == get_ports(b)) {
+        let (host, samples) = (flow[0].get_host(), sum_samples(flow));
+        let span = flow.iter().map(FloodRow::get_span).reduce(Span::extend_to);
+        if samples >= MIN_OWN_FLOW_SAMPLES
+            && span.is_some_and(|it| it.oldest - it.newest > MAX_BURST_TICKS)
+            && flow.iter().all(|row| row.get_host() == host && row.flow_kind != FlowKind::Folded)
+        {
+            let (flow_count, flow_samples) = totals.entry(host).or_default();
+            (*flow_count, *flow_samples) = (*flow_count + 1, *flow_samples + samples);
+        }
+    }
+    let has_own_ports = |rows: &&[FloodRow<F>]| {
+        totals.get(&rows[0].get_host()).is_some_and(|&(flow_count, samples)| {
+            flow_count <= MAX_OWN_FLOW_COUNT && samples >= MIN_OWN_FLOW_FRACTION * sum_samples(rows)
+        })
+    };
+    split_by_prefix(rows, 0).filter(has_own_ports).map(|rows| rows[0].get_host()).collect()
+}
+
+pub fn is_heavy_flow<F: AddressFamily>(row: &FloodRow<F>) -> bool {
     row.samples > MAX_DRAW_SAMPLES && !row.is_folded()
 }
 

@@ -4,7 +4,6 @@ use foldhash::HashSet;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Family, Parallelism, Prefix};
 
-use super::classify::Purpose;
 use super::contacts::Contacts;
 use super::destinations::{Destinations, Surges};
 use super::row::{FloodRow, split_by_prefix};
@@ -56,15 +55,8 @@ impl<F: AddressFamily> Partition<F> {
         let [.., host_level] = *F::FAMILY.get_levels() else { return 0 };
         let learn_rate = |rates: &mut UsualRates<F>, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
-            // Most hosts with a single sample never return. Only a server's are worth an entry, because
-            // two of them could make it a reflector; and those of DNS and NTP clients, whose retries look
-            // like a flood.
-            let needs_entry = |row: &FloodRow<F>| match row.purpose {
-                Purpose::Datagram => matches!(row.port, 53 | 123),
-                purpose => matches!(purpose, Purpose::Amplified | Purpose::Answer),
-            };
             let samples: f32 = rows.clone().map(|row| row.samples).sum();
-            if samples >= 2.0 || rows.clone().any(needs_entry) {
+            if samples >= 2.0 || rows.clone().any(FloodRow::needs_usual_rate) {
                 let has_vote = self.held_votes.contains_prefix(prefix);
                 rates.learn_rows(prefix.index, rows, has_vote, context);
             }
@@ -94,7 +86,7 @@ pub fn vote_on_senders<F: AddressFamily>(senders: &Senders<F>) -> NewVotes {
     for sender in &senders.senders {
         for index in sender.rows.clone().filter(|&index| senders.is_attributed[index]) {
             rows.push(senders.rows[index]);
-            pooled_hosts.extend((!sender.is_host).then(|| senders.rows[index].get_host()));
+            pooled_hosts.extend(sender.may_be_forged.then(|| senders.rows[index].get_host()));
         }
     }
     rows.sort_by_key(FloodRow::get_host);

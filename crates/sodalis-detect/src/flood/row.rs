@@ -17,6 +17,7 @@ const IS_INITIAL: u8 = 1;
 const IS_UNUSED: u8 = 2;
 const IS_FOLDED: u8 = 4;
 const HAS_MIXED_LENGTHS: u8 = 8;
+const IS_RETURNING: u8 = 16;
 
 /// One record, or several of one host that were folded together.
 #[derive(Clone, Copy)]
@@ -34,7 +35,7 @@ pub struct FloodRow<F: AddressFamily> {
     ticks: [u16; 2],
     /// The epochs since its arrival.
     pub age: u8,
-    /// [`IS_INITIAL`], [`IS_UNUSED`], [`IS_FOLDED`] and [`HAS_MIXED_LENGTHS`].
+    /// [`IS_INITIAL`], [`IS_UNUSED`], [`IS_FOLDED`], [`HAS_MIXED_LENGTHS`] and [`IS_RETURNING`].
     flags: u8,
     /// The vector to whose totals it was added.
     counted_vector: Option<Vector>,
@@ -127,6 +128,15 @@ impl<F: AddressFamily> FloodRow<F> {
         self.flags & IS_INITIAL != 0
     }
 
+    /// See [`super::feeds::Feeds::is_returning`].
+    pub fn is_returning(&self) -> bool {
+        self.flags & IS_RETURNING != 0
+    }
+
+    pub fn set_returning(&mut self) {
+        self.flags |= IS_RETURNING;
+    }
+
     pub fn has_unused_destination(&self) -> bool {
         self.flags & IS_UNUSED != 0
     }
@@ -172,6 +182,15 @@ impl<F: AddressFamily> FloodRow<F> {
             Vector::Fragment
         } else {
             self.vector
+        }
+    }
+
+    /// Most hosts with a single sample never return. Only a server's are worth a usual rate, because two of them
+    /// could make it a reflector; and those of DNS and NTP clients, whose retries look like a flood.
+    pub fn needs_usual_rate(&self) -> bool {
+        match self.purpose {
+            Purpose::Datagram => matches!(self.port, 53 | 123),
+            purpose => matches!(purpose, Purpose::Amplified | Purpose::Answer),
         }
     }
 

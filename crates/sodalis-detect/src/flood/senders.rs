@@ -1,5 +1,6 @@
 //! Judging each sender by all its traffic to the surging destinations.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -8,9 +9,10 @@ use sodalis_sketch::Vector;
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
 use super::light_senders::{LightSenders, MIN_REAL_RECORD_COUNT, get_min_sender_samples};
-use super::noise::visit_sources;
+use super::noise::{MIN_OWN_FLOW_SAMPLES, list_hosts_with_own_ports, visit_sources};
 use super::partition::{EpochContext, Partition};
 use super::row::{FloodRow, compute_mean_packets, split_by_prefix, sum_samples};
+use super::tcp_clients::SegmentSurges;
 use super::traffic_key::TrafficKey;
 use super::usual_rates::History;
 use crate::address::AddressFamily;
@@ -28,6 +30,10 @@ pub struct Sender {
     /// Its indices in [`Senders::rows`].
     pub rows: Range<usize>,
     pub is_host: bool,
+    /// Whether spoofing within its source would explain it, so that only the source can get a vote.
+    pub may_be_forged: bool,
+    /// See [`SegmentSurges::needs_verdict`].
+    pub needs_verdict: bool,
     /// Its rate divided by its usual rate, which is infinite for an unknown sender and 0 for an
     /// allowlisted one.
     pub growth: f32,
@@ -54,6 +60,8 @@ pub struct Senders<F: AddressFamily> {
     pub raised_floors: RaisedZones,
     /// The senders that were spared only because the evidence for their innocence may have been lost.
     pub unjudged_count: usize,
+    /// The contacts that would excuse suspects, and that a full table may have dropped.
+    pub dropped_contacts: Vec<u32>,
 }
 
 impl<F: AddressFamily> Senders<F> {
@@ -61,16 +69,22 @@ impl<F: AddressFamily> Senders<F> {
     pub fn from_rows(
         rows: &[FloodRow<F>],
         partition: &Partition<F>,
+        segments: &SegmentSurges,
         context: &EpochContext<F>,
     ) -> Self {
         let EpochContext { epoch, rules, excluded_hosts, .. } = *context;
-        let (mut senders, mut light_rows) = (Self::default(), Vec::new());
+        let (mut senders, mut light_rows, mut pooled_rows) =
+            (Self::default(), Vec::new(), Vec::new());
         let count_dropped = |block| partition.table.count_dropped_records(block);
         visit_sources(rows, count_dropped, |rows, floors| {
             senders.raised_floors.merge_zones(floors.measure_rise(rules.get_direct_min_samples()));
             light_rows.clear();
-            let is_real =
-                |rows: &[_], floor| floors.is_reached(rows, MIN_REAL_RECORD_COUNT.max(floor));
+            let verified_hosts = LazyCell::new(|| list_hosts_with_own_ports(rows));
+            let is_real_host = |rows: &[FloodRow<F>], floor| {
+                floors.is_reached(rows, floor)
+                    || (sum_samples(rows) >= MIN_OWN_FLOW_SAMPLES
+                        && verified_hosts.binary_search(&rows[0].get_host()).is_ok())
+            };
             let mut add_real_rows = |rows: &[FloodRow<F>]| {
                 LightSenders::Sources.visit_rows(rows, rules, |row, is_light| {
                     if !is_light {
@@ -78,34 +92,55 @@ impl<F: AddressFamily> Senders<F> {
                     }
                 });
             };
-            match is_real(rows, floors.source) {
+            match floors.is_reached(rows, MIN_REAL_RECORD_COUNT.max(floors.source)) {
+                _ if !segments.needs_totals(rows) => {}
                 true => add_real_rows(rows),
                 false => split_by_prefix(rows, 0)
-                    .filter(|it| is_real(it, floors.host))
+                    .filter(|it| is_real_host(it, MIN_REAL_RECORD_COUNT.max(floors.host)))
                     .for_each(add_real_rows),
             }
+            let get_host_history = |rows: &[FloodRow<F>], is_initial| {
+                partition.host_rates.get_history(rows[0].get_host(), rows, is_initial, epoch, rules)
+            };
             for rows in split_by_prefix(rows, 0) {
-                let host = rows[0].get_host();
-                let is_excluded = excluded_hosts.contains_host(host);
+                let is_excluded = excluded_hosts.contains_host(rows[0].get_host());
                 if sum_samples(rows) >= get_min_sender_samples(rows, rules)
-                    && floors.is_reached(rows, floors.host)
+                    && is_real_host(rows, floors.host)
                 {
-                    senders.add_sender(rows, true, |is_initial| match is_excluded {
-                        true => History { packets: f32::INFINITY, ..History::default() },
-                        false => {
-                            partition.host_rates.get_history(host, rows, is_initial, epoch, rules)
-                        }
-                    });
+                    let needs_verdict = segments.needs_verdict(rows);
+                    if needs_verdict || segments.needs_totals(rows) {
+                        let get_history = |is_initial| match is_excluded {
+                            true => History { packets: f32::INFINITY, ..History::default() },
+                            false => get_host_history(rows, is_initial),
+                        };
+                        senders.add_sender(rows, true, get_history).needs_verdict = needs_verdict;
+                    }
                 } else if !is_excluded {
                     light_rows.extend_from_slice(rows);
                 }
             }
-            if sum_samples(&light_rows) >= rules.get_direct_min_samples()
-                && floors.is_reached(&light_rows, floors.source)
+            let min_samples = rules.get_direct_min_samples();
+            if sum_samples(&light_rows) < min_samples
+                || !floors.is_reached(&light_rows, floors.source)
+            {
+                return;
+            }
+            // The shape of a stream shows only in a single host.
+            pooled_rows.clear();
+            for rows in split_by_prefix(&light_rows, 0) {
+                if sum_samples(rows) >= min_samples && is_one_stream(rows) {
+                    let sender = senders.add_sender(rows, true, |it| get_host_history(rows, it));
+                    sender.may_be_forged = true;
+                } else {
+                    pooled_rows.extend_from_slice(rows);
+                }
+            }
+            if sum_samples(&pooled_rows) >= min_samples
+                && floors.is_reached(&pooled_rows, floors.source)
             {
                 let (rates, source) = (&partition.source_rates, rows[0].get_source());
-                senders.add_sender(&light_rows, false, |it| {
-                    rates.get_history(source, &light_rows, it, epoch, rules)
+                senders.add_sender(&pooled_rows, false, |it| {
+                    rates.get_history(source, &pooled_rows, it, epoch, rules)
                 });
             }
         });
@@ -124,9 +159,8 @@ impl<F: AddressFamily> Senders<F> {
         rows: &[FloodRow<F>],
         is_host: bool,
         get_history: impl Fn(bool) -> History,
-    ) {
-        let latest_age = rows.iter().map(|row| row.age).min();
-        let is_initial = rows.iter().any(|row| row.is_initial() && Some(row.age) == latest_age);
+    ) -> &mut Sender {
+        let is_initial = is_initial_sender(rows);
         let start = self.rows.len();
         self.rows.extend_from_slice(rows);
         let rows = &mut self.rows[start..];
@@ -134,17 +168,31 @@ impl<F: AddressFamily> Senders<F> {
         assign_icmp_fragments(rows);
         rows.sort_unstable_by_key(FloodRow::get_vector_and_destination);
         let (history, mix) = (get_history(is_initial), PacketMix::from_rows(rows.iter()));
-        self.senders.push(Sender {
+        self.senders.push_mut(Sender {
             rows: start..start + rows.len(),
             is_host,
+            may_be_forged: !is_host,
+            needs_verdict: true,
             growth: compute_mean_packets(&*rows) / history.packets,
             history,
             is_initial,
             carries_data: mix.carries_data,
             mixed_samples: mix.mixed_samples,
             connects_during_syns: mix.mixed_samples > 0.0 && has_connection_during_syns(rows),
-        });
+        })
     }
+}
+
+/// See [`Sender::is_initial`].
+pub fn is_initial_sender<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
+    let latest_age = rows.iter().map(|row| row.age).min();
+    rows.iter().any(|row| row.is_initial() && Some(row.age) == latest_age)
+}
+
+/// Returns whether all `rows` are one flow of an unknown application or tunnel.
+fn is_one_stream<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
+    let get_key = |row: &FloodRow<F>| (row.get_flow(), row.purpose == Purpose::Datagram);
+    rows.iter().all(|row| get_key(row) == (rows[0].get_flow(), true))
 }
 
 fn has_connection_during_syns<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {

@@ -2,11 +2,12 @@
 
 use foldhash::HashMap;
 
+use super::buckets::TICKS_PER_EPOCH;
 use super::classify::Purpose;
 use super::destinations::Surges;
-use super::noise::get_block_shift;
+use super::noise::{get_block_shift, is_heavy_flow};
 use super::partition::PARTITION_COUNT;
-use super::row::{FloodRow, FlowKind};
+use super::row::{FloodRow, FlowKind, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::SOURCES_PER_BLOCK;
 use crate::scan::row::SaturatingSet;
@@ -69,6 +70,7 @@ impl<F: AddressFamily> FloodTable<F> {
         self.rows.retain_mut(|row| {
             (!row.is_current() || surges.covers_row(row)) && age_row(row, 1, rules)
         });
+        self.fold_segments(rules);
         self.fold_rows(MAX_UNFOLDED_ROW_COUNT);
         self.rows.shrink_to(old_count + old_count / 4);
         let retained_fraction = 1.0 - 1.0 / (2.0 * rules.flood_window_epochs as f32 - 1.0).max(1.0);
@@ -78,7 +80,7 @@ impl<F: AddressFamily> FloodTable<F> {
     }
 
     /// Frees memory. Each step of `pressure`, from 1 on, doubles the samples that a host needs to stay,
-    /// and folds more rows. Returns the dropped rows to `surges`, and whether a vote may be lost.
+    /// and folds more rows. Returns the dropped rows that a rule would have used, and whether a vote may be lost.
     pub fn shrink_rows(
         &mut self,
         pressure: u32,
@@ -103,8 +105,13 @@ impl<F: AddressFamily> FloodTable<F> {
             let block = (row.get_host() >> get_block_shift::<F>()) as usize % BLOCK_COUNTER_COUNT;
             [host, row.get_source() as usize & source_mask, block]
         };
+        // A server of UDP or ICMP that has no usual rate is listed with the next reflection. Data excuses one of TCP.
+        let is_server_row =
+            |row: &FloodRow<F>| row.needs_usual_rate() & (row.flow_kind != FlowKind::Tcp);
+        let mut server_row_count = 0;
         for row in &self.rows {
             let [host, source, block] = get_indices(row);
+            server_row_count += usize::from(is_server_row(row));
             host_samples[host] = host_samples[host].saturating_add((row.samples as u16).max(1));
             source_rows[source] = source_rows[source].saturating_add(1);
             block_rows[block] += 1;
@@ -115,6 +122,8 @@ impl<F: AddressFamily> FloodTable<F> {
         if light_samples.sum::<u64>() < self.rows.len() as u64 / 8 {
             cutoffs[1] = 0;
         }
+        let keeps_servers = pressure <= SURGE_PRIORITY || server_row_count <= self.rows.len() / 8;
+        let mut unlearned_count = 0;
         // The light hosts of a source stay if it has far more of them than its neighbours.
         let source_cutoffs = block_rows.map(|count| {
             2 * cutoffs[1] + (3 * count + 64 * count.isqrt()) / SOURCES_PER_BLOCK as u32
@@ -122,7 +131,7 @@ impl<F: AddressFamily> FloodTable<F> {
         // A reflector's dropped sample may be one of the two that it needs.
         let min_samples = [rules.get_direct_min_samples(), rules.get_reflector_min_samples() / 2.0]
             .map(|it| it as u32);
-        let (mut retained_count, mut has_lost_suspect) = (0, false);
+        let (mut retained_count, mut has_lost_suspect, mut has_heavy_client) = (0, false, false);
         let (mut dropped_rows, mut last_prefix) = ([0_u32; BLOCK_COUNTER_COUNT], (u64::MAX, false));
         // No branch depends on a counter, because none could be predicted.
         for index in 0..self.rows.len() {
@@ -133,21 +142,27 @@ impl<F: AddressFamily> FloodTable<F> {
             let ([host, source, block], is_surging) = (get_indices(&row), last_prefix.1);
             let samples = u32::from(host_samples[host]);
             let is_dropped = (samples <= cutoffs[usize::from(is_surging)])
-                & (!is_surging | (u32::from(source_rows[source]) <= source_cutoffs[block]));
+                & (!is_surging | (u32::from(source_rows[source]) <= source_cutoffs[block]))
+                & (is_surging | !(keeps_servers & is_server_row(&row)));
+            unlearned_count += usize::from(is_dropped & !is_surging & is_server_row(&row));
             dropped_rows[block] += u32::from(is_dropped & is_surging);
             has_lost_suspect |= is_dropped
                 & is_surging
                 & (samples >= min_samples[usize::from(row.vector.is_reflection())]);
+            has_heavy_client |= (row.purpose == Purpose::Segment) & (samples >= min_samples[0]);
             self.rows.copy_within(index..=index, retained_count);
             retained_count += usize::from(!is_dropped);
         }
         self.rows.truncate(retained_count);
+        if has_heavy_client {
+            self.fold_segments(rules);
+        }
         self.dropped_records.resize(BLOCK_COUNTER_COUNT, 0.0);
         self.dropped_records
             .iter_mut()
             .zip(dropped_rows)
             .for_each(|(sum, count)| *sum += count as f32);
-        let dropped_count = dropped_rows.iter().sum::<u32>() as usize;
+        let dropped_count = dropped_rows.iter().sum::<u32>() as usize + unlearned_count;
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
         if usize::from(source_rows.into_iter().max().unwrap_or(0)) + 1 >= max_row_count {
@@ -165,6 +180,39 @@ impl<F: AddressFamily> FloodTable<F> {
         let has_lost_flows =
             max_row_count < MAX_UNFOLDED_ROW_COUNT && self.rows.iter().any(lacks_flows);
         (dropped_count, has_lost_flows || has_lost_suspect || max_row_count == 0)
+    }
+
+    /// Folds the sampled TCP segments of one flow and length that flowed in one epoch. A light host keeps its
+    /// records apart, because the noise floor counts them.
+    fn fold_segments(&mut self, rules: &Rules) {
+        let find_key = |row: &FloodRow<F>| {
+            let (span, kind) =
+                (row.get_span(), (row.vector, row.get_exact_length()?, row.is_initial()));
+            let index = span.newest / TICKS_PER_EPOCH;
+            let is_in_one_epoch = span.oldest <= (index + 1) * TICKS_PER_EPOCH;
+            (row.purpose == Purpose::Segment && row.flow_kind == FlowKind::Tcp)
+                .then_some((row.age, index, row.get_flow(), kind))
+                .filter(|_| is_in_one_epoch && !is_heavy_flow(row))
+        };
+        self.sort_rows();
+        let mut heavy_hosts = Vec::new();
+        for rows in self.rows.chunk_by_mut(|a, b| a.get_host() == b.get_host()) {
+            if sum_samples(rows) >= rules.get_direct_min_samples()
+                && rows.iter().any(|row| row.purpose == Purpose::Segment)
+            {
+                rows.sort_by_key(find_key);
+                heavy_hosts.push(rows[0].get_host());
+            }
+        }
+        self.rows.dedup_by(|row, retained| {
+            let is_folded = row.get_host() == retained.get_host()
+                && find_key(row).is_some_and(|key| find_key(retained) == Some(key))
+                && heavy_hosts.binary_search(&row.get_host()).is_ok();
+            if is_folded {
+                retained.fold_row(row);
+            }
+            is_folded
+        });
     }
 
     /// Folds the rows of a host, vector and epoch beyond the first `max_row_count`: those to one

@@ -22,6 +22,7 @@ use super::plain;
 use super::regions::{PrefixExcess, SuddenRises};
 use super::row::FloodRow;
 use super::senders::Senders;
+use super::tcp_clients::{SegmentSurges, sum_new_segments};
 use super::traffic_key::Destination;
 use super::usual_rates::{LearningContext, UsualRates};
 use super::votes::{EXTENSION_DIVISOR, HeldVotes, NewVotes};
@@ -54,7 +55,7 @@ pub struct FloodTracker<F: AddressFamily> {
     incomplete_epoch_count: u32,
     /// The records of the open epoch that were too old to count.
     expired_record_count: u64,
-    /// The usual rates that were dropped since the last close.
+    /// The usual rates and held votes that were dropped since the last close.
     dropped_rate_count: usize,
     pub noise_key: NoiseKey,
     pub parallelism: Parallelism,
@@ -122,11 +123,12 @@ impl<F: AddressFamily> FloodTracker<F> {
     }
 
     /// Adds the `observations` of a feed whose warm-up has ended `warm_epoch_count` epochs before the
-    /// end of the open epoch.
+    /// end of the open epoch, and which `is_returning` if it has just had an outage.
     pub fn add_observations(
         &mut self,
         observations: &[FamilyObservation<F>],
         warm_epoch_count: u32,
+        is_returning: bool,
         rules: &Rules,
     ) {
         self.finish_close(rules);
@@ -144,6 +146,9 @@ impl<F: AddressFamily> FloodTracker<F> {
             }
             if !rules.has_baselines() {
                 rows.retain(plain::is_plain_row);
+            }
+            if is_returning {
+                rows.iter_mut().for_each(FloodRow::set_returning);
             }
             self.destinations.add_rows(&rows, rules);
             for row in &rows {
@@ -277,8 +282,14 @@ impl<F: AddressFamily> FloodTracker<F> {
         let row_count = if surges.by_key.is_empty() { 0 } else { self.shrinker.row_count };
         let parallelism = self.parallelism.limit_to_elements(row_count);
         let context = EpochContext { epoch, rules, surges, contacts, excluded_hosts, parallelism };
-        let mut senders = parallelism.map_tasks(partitions.iter(), |partition| {
-            Senders::from_rows(&partition.table.select_rows(surges), partition, &context)
+        let selections = parallelism.map_tasks(partitions.iter(), |partition| {
+            let rows = partition.table.select_rows(surges);
+            (sum_new_segments(&rows, partition, &context), rows)
+        });
+        let segments = SegmentSurges::from_segments(selections.iter().map(|it| &it.0), &context);
+        let tasks = selections.into_iter().zip(partitions);
+        let mut senders = parallelism.map_tasks(tasks, |((_, rows), partition)| {
+            Senders::from_rows(&rows, partition, &segments, &context)
         });
         let mut large = LargeSurges::from_senders(&senders, &context, &self.destinations);
         let mut attributed = HashMap::default();
@@ -337,6 +348,7 @@ impl<F: AddressFamily> FloodTracker<F> {
                 }
             }
         }
+        senders.iter().for_each(|it| self.contacts.watch_contacts(&it.dropped_contacts, rules));
         let unjudged_count: usize = senders.iter().map(|it| it.unjudged_count).sum();
         if unjudged_count > 0 {
             self.incomplete_epoch_count =
@@ -366,9 +378,12 @@ impl<F: AddressFamily> FloodTracker<F> {
                 self.dropped_rate_count += partition.learn_rates(&mut self.destinations, context);
             }
             partition.table.open_epoch(surges, rules);
-            if held_count > max_held_count
-                && partition.held_votes.enforce_limit(max_held_count / PARTITION_COUNT)
-            {
+            let removed_count = match held_count > max_held_count {
+                true => partition.held_votes.enforce_limit(max_held_count / PARTITION_COUNT),
+                false => 0,
+            };
+            if removed_count > 0 {
+                self.dropped_rate_count += removed_count;
                 let window_epochs = rules.flood_window_epochs;
                 self.incomplete_epoch_count =
                     (window_epochs + window_epochs / EXTENSION_DIVISOR).saturating_sub(1);

@@ -43,6 +43,8 @@ pub enum Verdict {
 pub struct Suspicion {
     /// Whether it meets the higher requirements that apply beside innocent senders.
     pub is_certain: bool,
+    /// Whether only a tool sends such packets.
+    pub is_crafted: bool,
     /// Whether it is a stream that is too slow to add to a flood. It may still be part of one.
     pub is_slow: bool,
     /// Whether a [`Shape::Stream`] is a [`Shape::OtherStream`] too, in case each bot has its own length.
@@ -53,6 +55,8 @@ pub struct Suspicion {
     pub request_port: Option<u16>,
     /// Its part of the proof that the ports of its group are random. It is 1 if none is needed.
     pub proof: f32,
+    /// Whether legitimate peers send such traffic, so that only their contacts spare them.
+    pub may_be_requested: bool,
     /// Whether `may_lack_contact` holds, and the filters of contacts do not refute it.
     pub may_have_dropped_contact: bool,
     /// Whether the member may have lost a contact with it, or the entry by which it is an established sender.
@@ -154,6 +158,23 @@ impl<F: AddressFamily> Case<'_, F> {
         }
     }
 
+    /// See [`Suspicion::may_be_requested`].
+    fn may_be_requested(&self, proof: f32) -> bool {
+        let Self { flows, profile, .. } = self;
+        match (self.shape, self.rows[0].vector) {
+            (Shape::Control, _) => false,
+            (Shape::Amplified, Vector::Dns) => !self.is_oversized(),
+            // Each side of a conversation keeps its port for more than a packet.
+            (Shape::ManyFlows | Shape::Spray, Vector::Udp) => {
+                profile.port.is_some()
+                    || !flows.has_many_source_ports
+                    || flows.are_lasting
+                    || proof < 1.0
+            }
+            _ => true,
+        }
+    }
+
     fn is_innocent(&self) -> bool {
         let Self { rows, sender, profile, shape, context: EpochContext { contacts, .. }, .. } =
             self;
@@ -250,10 +271,12 @@ impl<F: AddressFamily> Case<'_, F> {
         let has_slow_flows = self.flows.count > 1
             && self.flows.flow_rate < STREAM_RATES[1]
             && (profile.length.is_none() || profile.size <= Size::Small);
-        let may_lack_contact = (!is_crafted && shape != Shape::Control)
-            && self.context.contacts.may_lack_contact(self.rows);
+        let EpochContext { contacts, rules, .. } = self.context;
+        let may_be_requested = !is_crafted && self.may_be_requested(proof);
+        let may_lack_contact = may_be_requested && contacts.may_lack_contact(self.rows, rules);
         let suspicion = Suspicion {
             is_certain,
+            is_crafted,
             is_slow: is_stream
                 && (has_slow_flows || !(is_fast || self.clearly_reaches_rate(stream_rate))),
             is_other_stream: matches!(shape, Shape::Stream(_))
@@ -262,9 +285,10 @@ impl<F: AddressFamily> Case<'_, F> {
             is_like_client: is_like_client && !is_crafted,
             request_port: profile.port.filter(|_| matches!(shape, Shape::ManyFlows | Shape::Spray)),
             proof,
+            may_be_requested,
             may_lack_contact,
             may_have_dropped_contact: may_lack_contact
-                && self.context.contacts.may_have_dropped_contact(self.rows),
+                && contacts.may_have_dropped_contact(self.rows, rules),
             may_lack_history: (!is_crafted && !shape.is_reflection())
                 && (sender.history.is_upper_bound && sender.growth <= MAX_FORGOTTEN_GROWTH),
         };

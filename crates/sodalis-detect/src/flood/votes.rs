@@ -249,14 +249,14 @@ impl HeldVotes {
         }
     }
 
-    /// Removes the oldest votes until at most `max_count` remain. Returns whether it removed any.
-    pub fn enforce_limit(&mut self, max_count: usize) -> bool {
-        let is_full = self.0.len() > max_count;
+    /// Removes the oldest votes until at most `max_count` remain. Returns the number of removed votes.
+    pub fn enforce_limit(&mut self, max_count: usize) -> usize {
+        let old_count = self.0.len();
         while self.0.len() > max_count {
             let oldest_epoch = self.0.iter().map(|held| held.epoch).min();
             self.0.retain(|held| Some(held.epoch) != oldest_epoch);
         }
         self.0.shrink_to_fit();
-        is_full
+        old_count - self.0.len()
     }
 }

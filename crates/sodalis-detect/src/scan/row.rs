@@ -14,6 +14,9 @@ pub const COUNT_SCALE: u64 = 60;
 /// The value at which distinct destinations and ports saturate: the highest level in the sketch.
 const MAX_DISTINCT_COUNT: usize = 16;
 
+/// The packets from which a record without a duration is one sample, multiplied by its sampling interval.
+const MIN_SCALED_PACKET_COUNT: u32 = 64;
+
 const PROTOCOL_CODE_MASK: u8 = 0x03;
 const HAS_SEVERAL_PACKETS: u8 = 0x04;
 const FOLDED_TARGETS_SHIFT: u32 = 3;
@@ -41,8 +44,12 @@ impl<F: AddressFamily> Row<F> {
     #[inline(always)]
     pub fn from_probe(probe: &FamilyObservation<F>) -> Self {
         let packets = probe.sampled_packets.saturating_mul(probe.sampling_interval);
+        // No client retries so often within a millisecond.
+        let is_scaled_sample = probe.sampling_interval == 1
+            && probe.sampled_packets >= MIN_SCALED_PACKET_COUNT
+            && probe.get_duration_millis() == Some(0);
         let flags = (probe.protocol_code & PROTOCOL_CODE_MASK)
-            | (u8::from(probe.sampled_packets > 1) * HAS_SEVERAL_PACKETS);
+            | (u8::from(probe.sampled_packets > 1 && !is_scaled_sample) * HAS_SEVERAL_PACKETS);
         Self { flags, ..Self::from_syn(probe.host, probe.destination, probe.port, packets) }
     }
 

@@ -193,9 +193,9 @@ fn fill_cache_and_clients(member: &mut Member, client_count: u32, rng: &mut Seed
     count_listed_probers(&report) - SCANS_PER_LOGIN_HOST * cached_count as f64
 }
 
-/// Fills the table with hosts of port 80, and scans once the refused HTTPS clients have expired.
+/// Fills the table with hosts of port 8080, and scans once the refused HTTPS clients have expired.
 fn count_expired_clients(member: &mut Member, client_count: u32, rng: &mut SeededRng) -> f64 {
-    let to_http = |record| FlowRecord { dst_port: Some(80), ..record };
+    let to_http = |record| FlowRecord { dst_port: Some(8080), ..record };
     for index in 0..8 {
         member.run_epoch((0..if index == 4 { 20_000 } else { client_count / 3 }).map(|_| {
             let record = create_attempt(draw_client(rng), 0);
@@ -244,8 +244,11 @@ fn draw_acks(count: u32, rng: &mut SeededRng) -> Vec<FlowRecord> {
 }
 
 /// Returns `sample_count` sampled NTP answers from the prober at `index`.
+/// Returns SYN-ACKs, because a full table of rows keeps the answers of UDP servers.
 fn create_reflection(index: u32, sample_count: u64) -> FlowRecord {
-    create_udp(get_prober(index), [198, 19, 1, 1].into(), (123, 40_000), sample_count, 468)
+    let syn = create_syn(get_prober(index), [198, 19, 1, 1].into(), 40_000);
+    let (packets, bytes) = (Some(sample_count), Some(44 * sample_count));
+    FlowRecord { src_port: Some(443), tcp_flags: Some(SYN | ACK), packets, bytes, ..syn }
 }
 
 /// Ends the epoch with a flood in which each of 100 probers has one sample. Returns how many are listed,

@@ -244,3 +244,53 @@ fn report_is_incomplete_while_the_window_lacks_probes_of_used_space() {
 fn ordinary_bare_segments_leave_the_report_complete() {
     assert!(!list_marks_after_used_space_overflow(ACK).contains(&true));
 }
+
+/// With the default limit, these would be 100,000 clients and as many samples a second.
+#[test]
+fn steady_clients_of_a_flooded_server_do_not_reach_the_limit() {
+    use crate::flood_traffic::{create_senders, list_hosts};
+    let (mut member, server) = (Member::with_memory_limit(64), parse_address("198.18.1.1"));
+    let create_ack = |index| FlowRecord {
+        tcp_flags: Some(ACK),
+        bytes: Some(60),
+        ..create_syn(get_host(index), server, 443)
+    };
+    for index in 0..20 {
+        let flood =
+            create_senders(sodalis_sketch::Vector::Syn, 45, 20 * u8::from(index > 3), 20_000);
+        let bot_count = flood.len();
+        let output = member.run_epoch((0..10).flat_map(|_| 0..6250).map(create_ack).chain(flood));
+        assert_eq!(list_hosts(&output.report).len(), bot_count, "index={index}");
+        assert!(!has_memory_warning(&output), "index={index}");
+        assert!(!output.report.activity.is_incomplete, "index={index}");
+    }
+}
+
+#[test]
+fn held_flood_votes_that_are_dropped_count_in_the_warning() {
+    use crate::flood_traffic::{create_traffic, list_hosts, run_idle_epochs};
+    let (mut member, victim) = (Member::with_memory_limit(16), parse_address("198.18.1.1"));
+    run_idle_epochs(&mut member, 4);
+    let flood = (0..12_000)
+        .map(|index| create_traffic(sodalis_sketch::Vector::Dns, get_host(index), victim, 1000));
+    assert_eq!(list_hosts(&member.run_epoch(flood).report).len(), 12_000);
+    let output = member.run_epoch([]);
+    assert!(output.report.activity.is_incomplete && has_memory_warning(&output));
+}
+
+/// With the default limit, these would be 25,000 samples a second.
+#[test]
+fn ordinary_http_clients_mark_no_report_and_hide_no_scanner() {
+    let (mut member, mut rng) = (Member::with_memory_limit(32), SeededRng::seed_from_u64(1));
+    let scanner = parse_address("45.1.2.3");
+    for index in 0..32 {
+        let clients = (0..250_000 / 32).map(|_| {
+            let source = draw_address(parse_prefix("64.0.0.0/3"), &mut rng);
+            create_syn(source, get_used_address(source, rng.random_range(0..100), 1), 80)
+        });
+        let probe = create_syn(scanner, get_used_address(scanner, 1, index), 80);
+        let report = member.run_epoch(clients.chain((index % 2 == 1).then_some(probe))).report;
+        assert!(!report.activity.is_incomplete, "index={index}");
+        assert_eq!(list_sources(&report).len(), usize::from(index == 31), "index={index}");
+    }
+}

@@ -174,6 +174,11 @@ fn legitimate_sources_get_no_vote() {
 }
 
 #[test]
+fn sparsely_sampled_proxies_that_retry_get_no_vote() {
+    run_cases(&SUITE, &["surge/cdn_origin_outage/x5/none/4096"]);
+}
+
+#[test]
 fn only_attack_sources_get_votes_during_a_surge() {
     run_cases(&SUITE, &["attack/*/x1/*/1000/10-5/in"]);
 }

@@ -130,3 +130,54 @@ fn setting_that_changes_rates_gives_the_exporter_another_id() {
     assert_eq!(std::collections::BTreeSet::from(ids).len(), settings.len());
     assert_eq!(settings.map(identify_exporter), ids);
 }
+
+#[test]
+fn exporters_that_share_a_port_and_a_domain_differ_by_their_sequences() {
+    for (period_seconds, first_numbers) in [(1, [900_000, 7]), (1, [7, 900_000]), (20, [50_000, 0])]
+    {
+        let list_datagrams = |index: usize| {
+            let times = (100 * index as u64..400).step_by(period_seconds);
+            times.map(move |it| (it, index, first_numbers[index] + it as u32))
+        };
+        let mut datagrams = Vec::from_iter(list_datagrams(0).chain(list_datagrams(1)));
+        datagrams.sort_unstable();
+        let ids = identify_datagrams(datagrams.iter().map(|it| (it.0, 1, it.2)));
+        for (&(seconds, index, _), id) in datagrams.iter().zip(&ids).filter(|it| it.0.0 != 100) {
+            assert_eq!(*id == ids[0], index == 0, "{first_numbers:?} seconds={seconds}");
+        }
+        assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 2);
+    }
+}
+
+#[test]
+fn loss_restart_or_reordering_keeps_the_id() {
+    let sequences: [fn(u32) -> u32; 5] = [
+        |index| 30 * index + 100_000 * (index / 7),
+        |index| 1000 * (index % 20),
+        |index| 1000 * (index % 37) + 9000 * (index / 37 % 2),
+        |index| (index ^ 1) + 100_000 * ((index ^ 1) / 9),
+        |index| if index % 5 == 0 { 0 } else { 50_000 + index },
+    ];
+    for (case_index, get_number) in sequences.into_iter().enumerate() {
+        let ids = identify_datagrams((0..800).map(|it| (u64::from(it / 2), 1, get_number(it))));
+        assert!(ids.iter().all(|&id| id == ids[0]), "case_index={case_index}");
+    }
+}
+
+/// Asserts that a new port with a new sequence keeps the ID, after `pause_seconds` without a datagram.
+fn assert_restart_keeps_id(pause_seconds: u64) {
+    let later = (0..100).map(|it| (100 + pause_seconds + u64::from(it), 2, it));
+    let ids = identify_datagrams((0..100).map(|it| (u64::from(it), 1, it)).chain(later));
+    assert!(ids.iter().all(|&id| id == ids[0]), "the exporter gets a warm-up");
+}
+
+#[test]
+fn exporter_that_restarts_after_a_pause_keeps_its_id_from_its_first_datagram() {
+    [5, 30, 60, 200].into_iter().for_each(assert_restart_keeps_id);
+}
+
+#[test]
+#[should_panic(expected = "the exporter gets a warm-up")]
+fn exporter_that_restarts_without_a_pause_keeps_its_id() {
+    assert_restart_keeps_id(0);
+}

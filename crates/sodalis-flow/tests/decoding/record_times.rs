@@ -179,3 +179,47 @@ fn scaled_single_samples_keep_their_duration() {
         assert_eq!(duration, Some(expected_millis), "{first_record:?}");
     }
 }
+
+#[test]
+fn restarted_decoder_does_not_believe_false_durations_again() {
+    let decode_duration = |decoder: &mut TestDecoder, seconds: u64, millis: u64| {
+        let end_millis = EXPORT_MILLIS + 1000 * seconds;
+        let sets = encode_flow(&[(2, 4, 12), (152, 8, end_millis - millis), (153, 8, end_millis)]);
+        decoder.decode_at(seconds, &sets)[0].duration_millis
+    };
+    let mut decoder = TestDecoder::create_for_member();
+    assert_eq!([0, 70].map(|it| decode_duration(&mut decoder, it, 0)), [Some(0), Some(60_000)]);
+    // The first of these processes gets no datagram.
+    for _ in 0..2 {
+        let addresses = decoder.0.list_untimed_exporters();
+        decoder = TestDecoder::create_for_member();
+        decoder.0.restore_untimed_exporters(addresses);
+    }
+    assert_eq!(decode_duration(&mut decoder, 80, 0), Some(60_000));
+    assert_eq!(decode_duration(&mut decoder, 81, 900), Some(900));
+    assert!(decoder.0.list_untimed_exporters().is_empty());
+}
+
+/// Returns the duration of the last record of one flow, which has one time and is exported at `seconds`.
+fn decode_last_duration(seconds: impl Iterator<Item = u64>) -> Option<u32> {
+    let mut decoder = TestDecoder::create_for_member();
+    let decode_duration = |seconds| {
+        let millis = EXPORT_MILLIS + 1000 * seconds;
+        let sets = encode_flow(&[(2, 4, 12), (152, 8, millis), (153, 8, millis)]);
+        decoder.decode_at(seconds, &sets)[0].duration_millis
+    };
+    seconds.map(decode_duration).fold(None, |_, duration| duration)
+}
+
+#[test]
+#[should_panic(expected = "a minute counts as a burst")]
+fn false_durations_of_a_new_exporter_are_not_believed() {
+    assert_ne!(decode_last_duration([0, 60].into_iter()), Some(0), "a minute counts as a burst");
+}
+
+#[test]
+#[should_panic(expected = "a short flood is spread over a minute")]
+fn records_with_one_time_cover_their_flush_period() {
+    let duration = decode_last_duration((0..100).step_by(5));
+    assert_eq!(duration, Some(5000), "a short flood is spread over a minute");
+}

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MIN_USED_SPACE_TARGETS;
 use super::attempt::{Attempt, AttemptKind, MAX_RECORDS_PER_TARGET, TrailingWindow};
-use super::isolated_syns::IsolatedSyns;
+use super::isolated_syns::{IsolatedSyns, is_web_port};
 use super::short_connection_score::ShortConnectionScore;
 use crate::address::AddressFamily;
 use crate::settings::Rules;
@@ -93,7 +93,8 @@ impl<F: AddressFamily> Candidate<F> {
             return 0;
         }
         let mut fingerprints = Vec::from_iter(syns.list_fingerprints(host, window));
-        for attempt in self.list_kind(AttemptKind::ServiceSyn).filter(|it| it.row.port == 443) {
+        for attempt in self.list_kind(AttemptKind::ServiceSyn).filter(|it| is_web_port(it.row.port))
+        {
             let fingerprint = syns.compute_fingerprint(attempt.row.destination);
             fingerprints.retain(|&other| other != fingerprint);
         }

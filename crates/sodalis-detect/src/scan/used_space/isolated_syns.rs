@@ -1,4 +1,4 @@
-//! The SYNs to port 443 that no other record of their host has followed soon.
+//! The SYNs to web ports that no other record of their host has followed soon.
 //!
 //! Most sampled SYNs are such, so each takes only the size of a host. They have no limit of their own,
 //! which would show the load to a prober: the limit on the table that they come from bounds them.
@@ -14,6 +14,10 @@ const BUCKET_BITS: u32 = 16;
 const TICK_BITS: u32 = 6;
 const TICK_MASK: u32 = (1 << TICK_BITS) - 1;
 const FINGERPRINT_BITS: u32 = BUCKET_BITS - TICK_BITS;
+
+pub fn is_web_port(port: u16) -> bool {
+    matches!(port, 80 | 443)
+}
 
 #[derive(Default)]
 pub struct IsolatedSyns<F: AddressFamily> {

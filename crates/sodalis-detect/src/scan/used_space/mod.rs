@@ -45,7 +45,7 @@ use candidate::{AMBIGUOUS_FACTOR, CAPACITY_FACTOR, Candidate, get_min_attempt_co
 pub use changes::UsedSpaceChanges;
 use connections::{Arrival, AttemptChange, Connections};
 use early_hosts::EarlyHosts;
-use isolated_syns::IsolatedSyns;
+use isolated_syns::{IsolatedSyns, is_web_port};
 use spoofed_range::{RangeFloors, compute_attempt_floor, has_even_scans};
 use sweeps::Sweeps;
 use target_sample::TargetSample;
@@ -84,8 +84,8 @@ impl<F: AddressFamily> FirstSyn<F> {
     }
 }
 
-/// Returns the epochs after which a host's only SYN moves to the [`IsolatedSyns`], if it went to port
-/// 443. A host with enough targets in the window has two of them within this time.
+/// Returns the epochs after which a host's only SYN moves to the [`IsolatedSyns`], if it went to a web
+/// port. A host with enough targets in the window has two of them within this time.
 fn get_https_lifetime(rules: &Rules) -> u32 {
     let max_gap = (rules.window_epochs - 1) / (MIN_USED_SPACE_TARGETS - 1);
     let [min_lifetime, max_lifetime] = [CLIENT_LIFETIME_SECONDS, MAX_HTTPS_LIFETIME_SECONDS]
@@ -611,9 +611,9 @@ impl<F: AddressFamily> UsedSpace<F> {
             if has_spoofed_flood && is_spoofed_row(&syn.to_attempt(host).row, spoofed) {
                 return false;
             }
-            let lifetime = if syn.port == 443 { https_lifetime } else { rules.window_epochs };
+            let lifetime = if is_web_port(syn.port) { https_lifetime } else { rules.window_epochs };
             let is_expired = self.clock - syn.time >= lifetime;
-            if is_expired && syn.port == 443 && !syn.is_client {
+            if is_expired && is_web_port(syn.port) && !syn.is_client {
                 isolated_syns.push((host, syn.destination, syn.time));
             }
             !is_expired

@@ -70,3 +70,37 @@ fn override_is_not_bypassed_by_the_carpet_rule() {
     assert_eq!([1, 100].map(|address_count| count_listed_hosts(1500, address_count)), [0, 0]);
     assert_eq!([1, 100].map(|address_count| count_listed_hosts(20_000, address_count)), [200, 200]);
 }
+
+#[test]
+fn answers_to_a_monitor_join_no_reflection_of_another_vector() {
+    let victim = parse_address("198.18.1.1");
+    let create_answers = |port, packet_bytes, packets| {
+        let create_record = |index| {
+            create_udp([46, index, 0, 7].into(), victim, (port, 40_000), packets, packet_bytes)
+        };
+        Vec::from_iter((0..30).map(create_record))
+    };
+    // Small NTP answers, large SNMP answers and large CLDAP answers, each as a part of a flood and as a whole one.
+    for (port, packet_bytes, is_amplifier) in
+        [(123, 76, false), (161, 900, false), (389, 900, true)]
+    {
+        for (packets, is_listed) in [(2, is_amplifier), (20, true)] {
+            let flood = create_senders(Vector::Dns, 45, 10, 30_000);
+            let records = [flood, create_answers(port, packet_bytes, packets)].concat();
+            let host_count = list_hosts(&run_records(&mut create_idle_member(), records)).len();
+            assert_eq!(
+                host_count,
+                10 + 30 * usize::from(is_listed),
+                "port={port} packets={packets}"
+            );
+        }
+    }
+}
+
+#[test]
+fn resets_join_a_reflection_of_syn_acks() {
+    let resets = create_senders(Vector::SynAck, 46, 30, 200).into_iter();
+    let resets = resets.map(|it| FlowRecord { tcp_flags: Some(ACK | 0x04), ..it });
+    let records = resets.chain(create_senders(Vector::SynAck, 45, 10, 30_000));
+    assert_eq!(list_hosts(&run_records(&mut create_idle_member(), records)).len(), 40);
+}

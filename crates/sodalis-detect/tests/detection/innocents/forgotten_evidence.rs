@@ -89,6 +89,18 @@ fn usual_servers_are_spared_beside_any_number_of_clients() {
 }
 
 #[test]
+fn usual_servers_are_spared_if_clients_fill_the_table_of_rows_in_each_epoch() {
+    let create_syn = |index| create_syn(get_peer(index), get_customer(index), 443);
+    let mut member = Member::with_memory_limit(8);
+    for index in 0..30 {
+        member.add_records(create_answers(INNOCENT, 50, 123, 1));
+        member.run_epoch((index * 100_000..(index + 1) * 100_000).map(create_syn));
+    }
+    let answers = [create_answers(INNOCENT, 50, 123, 2), create_answers(ATTACKER, 1000, 123, 2)];
+    assert_eq!(count_listed(&member.run_epoch(answers.concat())), [0, 1000]);
+}
+
+#[test]
 fn usual_servers_are_spared_beside_any_number_of_heavier_servers() {
     let create_record =
         |index| create_udp(get_peer(index), get_customer(index), (123, 40_000), 2, 76);
@@ -228,7 +240,7 @@ fn servers_that_were_asked_before_a_restart_are_spared() {
 /// Each seed draws the servers' rate and sampling, the ordinary peers, the memory, and the time and length of a fault.
 #[test]
 fn no_fault_lists_a_usual_server() {
-    for seed in 0..48 {
+    for seed in 0..64 {
         let mut rng = SeededRng::seed_from_u64(seed);
         let sampling_interval = NonZeroU32::new(10_u32.pow(rng.random_range(0..4)));
         let servers = create_answers(INNOCENT, 50, 123, rng.random_range(2..40));
@@ -242,6 +254,16 @@ fn no_fault_lists_a_usual_server() {
             if index == fault_index {
                 let skipped_count = [0, 3, 30, 170][rng.random_range(0..4)];
                 match seed % 3 {
+                    _ if seed >= 48 => {
+                        let mut settings = create_settings();
+                        settings.detection.memory_limit_mib = 2 * family_limit_mib;
+                        settings.address_space.push(parse_prefix("78.0.0.0/22"));
+                        member.detector.update_settings(&Default::default(), &settings);
+                        member.counter = sodalis_detect::Counter::new(
+                            &settings.address_space,
+                            &settings.unused_space,
+                        );
+                    }
                     0 => restart_with_limit(&mut member, family_limit_mib, skipped_count),
                     1 => (0..skipped_count).for_each(|_| _ = member.run_epoch([])),
                     _ => {
@@ -302,4 +324,60 @@ fn contacts_of_other_prefixes_hide_no_attackers() {
 #[should_panic(expected = "missed attackers")]
 fn contacts_that_saturate_the_filter_hide_no_attackers() {
     assert_attackers_are_listed(500_000);
+}
+
+/// Returns the listed hosts in each of 20 epochs of `records`, beside contacts that saturate every table.
+fn count_listed_beside_saturated_tables(records: &[FlowRecord]) -> Vec<[usize; 2]> {
+    let mut member = Member::with_memory_limit(8);
+    let list_contacts = |epoch_index: u32| {
+        let indices = epoch_index * 20_000..(epoch_index + 1) * 20_000;
+        let server_data = |index| FlowRecord {
+            src_addr: get_peer(index),
+            dst_port: Some(index as u16 | 0x8000),
+            ..create_server_data()
+        };
+        indices.flat_map(move |index| {
+            let data = (0..8).map(move |offset| server_data(8 * index + offset));
+            OUTBOUND_KINDS.map(|create_outbound| create_outbound(index)).into_iter().chain(data)
+        })
+    };
+    (0..10).for_each(|index| _ = member.run_epoch(list_contacts(index)));
+    let run_epoch = |index| {
+        member.add_records(list_contacts(index));
+        count_listed(&member.run_epoch(records.to_vec()))
+    };
+    (10..30).map(run_epoch).collect()
+}
+
+#[test]
+fn saturated_contacts_do_not_delay_a_flood_that_no_peer_would_send() {
+    let bots = list_spread_hosts(ATTACKER, 20).zip(0..).flat_map(|(bot, bot_index)| {
+        (0..200).map(move |index: u16| {
+            let ports = (10_000 + 200 * bot_index + index, 20_000 + 97 * index);
+            create_udp(bot, VICTIM, ports, 1, (100 + 6 * index).into())
+        })
+    });
+    let reflectors =
+        list_spread_hosts(ATTACKER, 20).map(|it| create_udp(it, VICTIM, (53, 40_000), 8, 1400));
+    for records in [Vec::from_iter(bots), reflectors.collect()] {
+        assert_eq!(count_listed_beside_saturated_tables(&records)[0], [0, 20]);
+    }
+}
+
+#[test]
+fn lasting_flood_is_listed_beside_saturated_contacts_and_asked_servers_are_not() {
+    let syn_acks = |octet, count| create_senders(Vector::SynAck, octet, count, 5000);
+    let snmp_answers = |octet, count: u8| create_answers(octet, count.into(), 161, 50);
+    let syns = list_spread_hosts(INNOCENT, 12).map(|server| create_syn(VICTIM, server, 443));
+    for records in [
+        [syn_acks(ATTACKER, 30), syn_acks(INNOCENT, 12), syns.collect()],
+        [
+            snmp_answers(ATTACKER, 30),
+            snmp_answers(INNOCENT, 12),
+            create_requests(12, 161).collect(),
+        ],
+    ] {
+        let counts = count_listed_beside_saturated_tables(&records.concat());
+        assert!(counts.iter().all(|it| it[0] == 0) && counts[19] == [0, 30], "{counts:?}");
+    }
 }

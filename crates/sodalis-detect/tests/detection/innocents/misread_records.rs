@@ -62,6 +62,7 @@ fn single_packet_is_read_from_the_packet_count() {
         let source: IpAddr = [45, 1, 2, 3].into();
         let records = (0..3).map(|index| FlowRecord {
             sampling_interval: NonZeroU32::new(sampling_interval),
+            duration_millis: Some(10 * (packets as u32 - 1)),
             ..create_udp(source, get_unused_address(source, index), (40_000, 51_820), packets, 176)
         });
         !list_hosts(&run_records(&mut create_idle_member(), records)).is_empty()
@@ -71,6 +72,20 @@ fn single_packet_is_read_from_the_packet_count() {
             let context = format!("packets={packets} sampling_interval={sampling_interval}");
             assert_eq!(has_vote(packets, sampling_interval), packets == 1, "{context}");
         }
+    }
+}
+
+#[test]
+fn scaled_sample_counts_as_a_single_packet() {
+    for (packets, expected_count) in [(3, 0), (18, 0), (100, 1), (4096, 1)] {
+        let probes = (0..3).map(|index| FlowRecord {
+            sampling_interval: None,
+            packets: Some(packets),
+            bytes: Some(44 * packets),
+            ..create_probe([45, 1, 2, 3].into(), index)
+        });
+        let hosts = list_hosts(&run_records(&mut create_idle_member(), probes));
+        assert_eq!(hosts.len(), expected_count, "packets={packets}");
     }
 }
 

@@ -148,6 +148,50 @@ fn spoofed_flood_that_repeats_each_address_lists_no_host() {
     assert_eq!(failures, []);
 }
 
+/// Each seed draws the protocol, the ports, the length, the targets, the range, the rate and the grouping into records.
+#[test]
+fn randomly_spoofed_flood_of_any_shape_lists_no_host() {
+    for seed in 0..64 {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let protocol = [1, 6, 6, 17, 17, 17, 47, 200][rng.random_range(0..8)];
+        let source_port =
+            [None, Some(53), Some(123), Some(443), Some(40_000)][rng.random_range(0..5)];
+        let port = [None, Some(22), Some(80), Some(7777)][rng.random_range(0..4)];
+        let (tcp_flags, packet_bytes) =
+            (rng.random_range(0..64), [40, 60, 540, 1400][rng.random_range(0..4)]);
+        let (address_count, has_flow_cache) =
+            ([1, 256, 16_384][rng.random_range(0..3)], rng.random());
+        let range = match rng.random_ratio(1, 4) {
+            true => format!("2a00::/{}", rng.random_range(24..=55)),
+            false => format!("48.0.0.0/{}", rng.random_range(8..=23)),
+        };
+        let (range, draw_count) = (parse_prefix(&range), 3000 << rng.random_range(0..4));
+        let released = list_released_prefixes(3, |rng| {
+            let mut flows = BTreeMap::<_, u64>::new();
+            for index in 0..draw_count {
+                let [high, low] = rng.random_range(0..address_count as u16).to_be_bytes();
+                let source = draw_address(range, rng);
+                let ports = [source_port, port].map(|it| it.unwrap_or_else(|| rng.random()));
+                let ports = if matches!(protocol, 6 | 17) { ports } else { [0; 2] };
+                let record_index = if has_flow_cache { 0 } else { index };
+                *flows
+                    .entry((source, get_used_address(source, high, low), ports, record_index))
+                    .or_default() += 1;
+            }
+            let create_record =
+                |((source, destination, ports, _), packets): ((_, _, [u16; 2], _), _)| FlowRecord {
+                    protocol: Some(protocol),
+                    tcp_flags: (protocol == 6).then_some(tcp_flags),
+                    icmp_type: (protocol == ICMP).then_some(8),
+                    duration_millis: Some(if packets > 1 { 5000 } else { 0 }),
+                    ..create_udp(source, destination, ports.into(), packets, packet_bytes)
+                };
+            flows.into_iter().map(create_record).collect()
+        });
+        assert_eq!(count_hosts(&released), 0, "seed={seed} range={range} protocol={protocol}");
+    }
+}
+
 #[test]
 fn real_flooder_within_a_flood_with_fixed_ports_is_listed() {
     let flooder = parse_address("45.16.3.3");
@@ -251,10 +295,56 @@ fn flood_that_is_spoofed_within_a_small_range_lists_no_host() {
 }
 
 #[test]
-#[should_panic(expected = "no vote")]
-fn sampled_udp_flooders_that_fill_adjacent_sources_are_listed() {
-    let released = list_released_prefixes(7, |rng| {
-        draw_flows(create_datagram, "45.16.0.0/22", 204_800, 1, rng)
-    });
-    assert!(!released.is_empty(), "no vote");
+fn streams_with_one_port_that_fill_adjacent_sources_list_only_those() {
+    for (range, draw_count, source_count) in
+        [("45.16.0.0/22", 204_800, 4), ("45.16.0.0/20", 204_800, 0)]
+    {
+        let released =
+            list_released_prefixes(7, |rng| draw_flows(create_datagram, range, draw_count, 1, rng));
+        assert_eq!((released.len(), count_hosts(&released)), (source_count, 0), "{range}");
+    }
+}
+
+#[test]
+fn streams_with_their_own_ports_that_fill_any_range_are_listed() {
+    let create_stream: CreatePacket = |source, rng| {
+        let IpAddr::V4(address) = source else { unreachable!() };
+        let src_port = Some(SeededRng::seed_from_u64(address.to_bits().into()).random());
+        FlowRecord { src_port, ..create_datagram(source, rng) }
+    };
+    for (range, host_count) in [("45.16.0.0/22", 1024), ("45.16.0.0/20", 4096)] {
+        for has_single_samples in [false, true] {
+            let released = list_released_prefixes(2, |rng| {
+                let flows = draw_flows(create_stream, range, 30 * host_count, 1, rng);
+                let split_flow = |flow: FlowRecord| {
+                    let sample = create_stream(flow.src_addr, rng);
+                    vec![sample; flow.packets.unwrap() as usize]
+                };
+                if has_single_samples {
+                    flows.into_iter().flat_map(split_flow).collect()
+                } else {
+                    flows
+                }
+            });
+            let listed_count = count_hosts(&released) as u32;
+            assert!(100 * listed_count > 98 * host_count, "{range} listed_count={listed_count}");
+        }
+    }
+}
+
+#[test]
+fn spoofed_datagrams_from_any_number_of_ports_list_no_host() {
+    for port_count in [1, 4, 64, 1000, 30_000] {
+        for burst_length in [1, 12] {
+            let released = list_released_prefixes(3, |rng| {
+                let draw_burst = |_| {
+                    let source = draw_address(parse_prefix("45.16.0.0/22"), rng);
+                    let ports = (20_000 + rng.random_range(0..port_count), 7777);
+                    create_udp(source, get_victim(source), ports, burst_length, 540)
+                };
+                (0..20_000).map(draw_burst).collect()
+            });
+            assert_eq!(count_hosts(&released), 0, "{port_count} ports, bursts of {burst_length}");
+        }
+    }
 }

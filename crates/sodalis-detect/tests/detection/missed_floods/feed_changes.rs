@@ -73,3 +73,74 @@ fn further_exporter_adds_its_traffic_beside_one_that_exports_each_minute() {
         }
     }
 }
+
+#[test]
+fn flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed() {
+    use rand::Rng;
+    let mut rng = SeededRng::seed_from_u64(1);
+    for vector in [Vector::AckRst, Vector::Udp] {
+        let (mut member, bots) = (create_member(), create_senders(vector, 45, 20, 100));
+        for index in 0..30 {
+            let flood = bots.iter().cycle().take(4000).map(|&bot| FlowRecord {
+                src_port: Some(rng.random_range(32_768..60_000)),
+                dst_port: Some(7777),
+                ..bot
+            });
+            let report = run_records(&mut member, flood);
+            let counts = (list_hosts(&report).len(), report.activity.flood_rates.len());
+            assert_eq!(counts, (20, 1), "{vector} index={index}");
+        }
+    }
+}
+
+#[test]
+fn exporter_that_starts_during_an_outage_of_another_causes_no_alert_at_its_return() {
+    let mut rng = SeededRng::seed_from_u64(1);
+    for end_index in [29, 35, 42] {
+        let mut member = create_noiseless_member();
+        for index in 0..60 {
+            if index >= 25 {
+                add_separate_records(&mut member, create_light_traffic(200_000, &mut rng));
+            }
+            let rate = if (24..end_index).contains(&index) { 0 } else { 300_000 };
+            let rates =
+                member.run_epoch(create_light_traffic(rate, &mut rng)).report.activity.flood_rates;
+            assert!(rates.is_empty(), "end_index={end_index} index={index} {rates:?}");
+        }
+        let report = run_records(&mut member, create_light_traffic(650_000, &mut rng));
+        assert!(!report.activity.flood_rates.is_empty(), "end_index={end_index}");
+    }
+}
+
+#[test]
+fn return_of_a_quiet_exporter_does_not_add_the_traffic_of_a_replaced_one() {
+    let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
+    for index in 0..45 {
+        if !(20..35).contains(&index) {
+            add_separate_records(&mut member, create_light_traffic(100, &mut rng));
+        }
+        if index >= 25 {
+            replace_exporter(&mut member);
+        }
+        member.run_epoch(create_light_traffic(400_000, &mut rng));
+    }
+    let report = run_records(&mut member, create_light_traffic(520_000, &mut rng));
+    assert!(!report.activity.flood_rates.is_empty());
+}
+
+#[test]
+fn outage_after_a_warm_up_does_not_add_traffic_that_the_baseline_has() {
+    let mut rng = SeededRng::seed_from_u64(1);
+    for change_feed in [add_unrelated_prefix, replace_exporter] {
+        let mut member = create_noiseless_member();
+        for index in 0..50 {
+            if index == 25 {
+                change_feed(&mut member);
+            }
+            let rate = if (35..43).contains(&index) { 0 } else { 400_000 };
+            member.run_epoch(create_light_traffic(rate, &mut rng));
+        }
+        let report = run_records(&mut member, create_light_traffic(520_000, &mut rng));
+        assert!(!report.activity.flood_rates.is_empty());
+    }
+}

@@ -111,3 +111,21 @@ fn alert_of_a_region_ends_with_its_flood_during_a_daily_rise() {
         assert!(has_alert == is_flooded || (110..120).contains(&index), "index={index}");
     }
 }
+
+/// The allowance does not depend on the rate, so a tenth of the records suffices. They vary with the standard
+/// error of 100,000 samples a second.
+#[test]
+#[should_panic(expected = "sampling error raises an alert")]
+fn sampling_error_of_a_very_busy_region_gets_no_alert() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    for _ in 0..100 {
+        let added_count: u64 = (0..12).map(|_| rng.random_range(0..1000)).sum();
+        let records =
+            create_spoofed_flood(SPOOFED_SYNS, 100 * (94_000 + added_count), 120, &mut rng);
+        let floods = member.run_epoch(records).evidence.flooded_destinations;
+        assert!(
+            floods.iter().all(|it| it.prefix.prefix_len() == 24),
+            "sampling error raises an alert"
+        );
+    }
+}

@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use rayon::prelude::*;
 use sodalis_detect::Counter;
-use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{TCP, UDP};
+use sodalis_flow::{Decoder, ExporterId, ExporterPolicy, FlowRecord};
 use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::Report;
 
@@ -29,6 +29,24 @@ enum Event {
     Reload,
     /// The gateway restarts during the flood.
     Restart,
+    /// The exporter pauses for 5 s, opens another socket, and restarts its sequence.
+    SourcePort,
+}
+
+/// Returns the exporter that a decoder names in each second, for one datagram a second.
+fn list_exporter_ids(event: Event) -> Vec<ExporterId> {
+    let mut decoder = Decoder::new(ExporterPolicy::default());
+    let identify_datagram = |seconds: u32| {
+        let changed_seconds =
+            (seconds.checked_sub(10 * FIRST_INDEX)).filter(|_| matches!(event, Event::SourcePort));
+        let millis = 1000 * u64::from(seconds) + changed_seconds.map_or(0, |_| 5000);
+        let source = ([192, 0, 2, 1], 50_000 + u16::from(changed_seconds.is_some())).into();
+        let header =
+            [9 << 16, 0, seconds, changed_seconds.unwrap_or(seconds), 0].map(u32::to_be_bytes);
+        decoder.decode_datagram(source, millis, &header.concat(), &mut Vec::new()).unwrap();
+        decoder.get_last_exporter_id()
+    };
+    (0..10 * EPOCH_COUNT).map(identify_datagram).collect()
 }
 
 /// Returns the IPv6 address that has a /48 for each /24, and a /32 for each /16.
@@ -45,7 +63,7 @@ fn convert_to_ipv6(address: IpAddr) -> IpAddr {
 fn run_flood(exports: &[(u32, FlowRecord)], is_ipv6: bool, event: Event) -> Report {
     let (consortium, mut settings) = (DetectionSettings::default(), create_settings());
     let (mut member, mut exports) = (Member::default(), exports.iter().peekable());
-    let mut report = Report::default();
+    let (mut report, exporter_ids) = (Report::default(), list_exporter_ids(event));
     for index in 0..EPOCH_COUNT {
         match event {
             Event::Reload if index == FIRST_INDEX => {
@@ -67,9 +85,11 @@ fn run_flood(exports: &[(u32, FlowRecord)], is_ipv6: bool, event: Event) -> Repo
                 record.bytes =
                     record.bytes.zip(record.packets).map(|(bytes, count)| bytes + 20 * count);
             }
+            member.counter.set_exporter(exporter_ids[millis as usize / 1000]);
             member.counter.set_arrival((millis % 10_000).into());
             member.counter.add_records(&[record]);
         }
+        member.counter.set_exporter(exporter_ids[10 * index as usize + 9]);
         report = member.run_epoch([create_server_data()]).report;
     }
     report
@@ -124,7 +144,7 @@ fn each_shape_gets_its_votes_and_its_alert() {
         ("other streams", one, create(UDP, (Ephemeral, Fixed(7777)), &[(1, 0, 60..=1200)], 1)),
     ];
     let check_row = |(name, targets, flood): (&str, &[u32], Workload)| {
-        let events = [Event::None, Event::Reload, Event::Restart];
+        let events = [Event::None, Event::Reload, Event::Restart, Event::SourcePort];
         let check_target = |&address_count| list_misses(name, Workload { address_count, ..flood.clone() }, &events);
         Vec::from_iter(targets.iter().flat_map(check_target))
     };

@@ -1,0 +1,67 @@
+//! Tells apart the exporters whose datagrams differ only in their sequence numbers.
+//!
+//! A jump of the number is a loss or a restart. It shows a further exporter only once the earlier sequence
+//! and the new one have both continued.
+
+/// A higher step of the sequence number is a loss or a restart, and not the records of one datagram.
+pub(crate) const MAX_SEQUENCE_STEP: u32 = 4096;
+const MAX_SEQUENCE_COUNT: usize = 16;
+/// The network delays no datagram by this much more than the next one.
+const MIN_OVERLAP_MILLIS: u64 = 500;
+/// Twice the longest usual time between two exports.
+const MAX_IDLE_MILLIS: u64 = 130_000;
+
+struct Sequence {
+    number: u32,
+    /// The arrival of its first datagram, and of the latest one that advanced it.
+    first_millis: u64,
+    last_millis: u64,
+    exporter_index: u8,
+}
+
+/// The recent sequences of one stream, oldest first.
+#[derive(Default)]
+pub(crate) struct Sequences(Vec<Sequence>);
+
+impl Sequences {
+    /// Records a datagram with `number`, and returns the index of its exporter within the stream.
+    pub fn identify_exporter(&mut self, number: u32, arrival_millis: u64) -> u8 {
+        let get_step = |it: &Sequence| number.wrapping_sub(it.number) as i32;
+        let is_near = |it: &Sequence| get_step(it).unsigned_abs() <= MAX_SEQUENCE_STEP;
+        let Some(index) = self.0.iter().position(is_near) else {
+            return self.add_sequence(number, arrival_millis);
+        };
+        // Sequences that have met cannot be told apart.
+        self.0.extract_if(index + 1.., |it| is_near(it)).for_each(drop);
+        let Sequence { first_millis, mut exporter_index, .. } = self.0[index];
+        if get_step(&self.0[index]) > 0 {
+            let is_concurrent = |it: &Sequence| {
+                it.exporter_index == exporter_index
+                    && it.last_millis >= first_millis + MIN_OVERLAP_MILLIS
+            };
+            if self.0[..index].iter().any(is_concurrent) {
+                let is_unused = |index: &u8| self.0.iter().all(|it| it.exporter_index != *index);
+                exporter_index = (0..u8::MAX).find(is_unused).unwrap_or(0);
+            }
+            self.0[index] =
+                Sequence { number, first_millis, last_millis: arrival_millis, exporter_index };
+        }
+        exporter_index
+    }
+
+    /// A loss continues the sequence with the next lower number.
+    #[cold]
+    fn add_sequence(&mut self, number: u32, arrival_millis: u64) -> u8 {
+        self.0.retain(|it| arrival_millis.abs_diff(it.last_millis) <= MAX_IDLE_MILLIS);
+        let previous = self.0.iter().min_by_key(|it| number.wrapping_sub(it.number));
+        let exporter_index = previous.map_or(0, |it| it.exporter_index);
+        if self.0.len() >= MAX_SEQUENCE_COUNT
+            && let Some(index) = (0..self.0.len()).min_by_key(|&it| self.0[it].last_millis)
+        {
+            self.0.remove(index);
+        }
+        let (first_millis, last_millis) = (arrival_millis, arrival_millis);
+        self.0.push(Sequence { number, first_millis, last_millis, exporter_index });
+        exporter_index
+    }
+}
