@@ -89,6 +89,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [The flood detector of 0.4.0](flood-detector.md)
 - [Floods as an excess over a baseline](flood-baselines.md)
 - [Telling floods from surges by lengths, flows and crowds](flood-signs.md)
+- [Floods and innocents with the same records](identical-flood-records.md)
 - [The close in the baselines' warm-up](warm-up-close.md)
 - [Slow scanners](slow-scans.md)
 
