@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use ipnet::IpNet;
 use parking_lot::Mutex;
@@ -135,8 +136,12 @@ impl OutputPolicy {
 /// The prefixes that each recently used policy with `max_entries` has selected, so that they win
 /// the ties of its next selection.
 #[derive(Default)]
-pub struct Selections(Mutex<VecDeque<Selection>>);
+pub struct Selections {
+    recent: Mutex<VecDeque<Selection>>,
+    change_count: AtomicU64,
+}
 
+#[derive(Serialize, Deserialize, Clone)]
 struct Selection {
     policy: OutputPolicy,
     range: Option<IpNet>,
@@ -144,6 +149,25 @@ struct Selection {
 }
 
 impl Selections {
+    /// Decodes the result of [`Self::encode_json`].
+    pub fn decode_json(bytes: &[u8]) -> serde_json::Result<Self> {
+        let recent: VecDeque<Selection> = serde_json::from_slice(bytes)?;
+        match recent.iter().all(|selection| selection.prefixes.is_sorted()) {
+            true => Ok(Self { recent: recent.into(), ..Self::default() }),
+            false => Err(serde::de::Error::custom("the prefixes of a selection are not sorted")),
+        }
+    }
+
+    pub fn encode_json(&self) -> Vec<u8> {
+        let recent = self.recent.lock().clone();
+        serde_json::to_vec(&recent).expect("a selection has no map")
+    }
+
+    /// Returns how often the prefixes of a selection have changed.
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count.load(Ordering::Relaxed)
+    }
+
     /// Returns the entries of `blocklist` that overlap `range`, and that `policy` selects.
     pub fn select_entries(
         &self,
@@ -164,7 +188,8 @@ impl Selections {
             };
         }
         let is_same = |other: &Selection| other.policy == *policy && other.range == range;
-        let current = self.0.lock().iter().find(|it| is_same(it)).map(|it| it.prefixes.clone());
+        let current =
+            self.recent.lock().iter().find(|it| is_same(it)).map(|it| it.prefixes.clone());
         let selected = policy.select_after(blocklist, candidates, &current.unwrap_or_default());
         self.record_selection(policy, range, selected.list_prefixes().collect());
         Arc::new(selected)
@@ -177,8 +202,12 @@ impl Selections {
         range: Option<IpNet>,
         prefixes: Arc<[IpNet]>,
     ) {
-        let (mut selections, mut prefix_count) = (self.0.lock(), 0);
-        selections.retain(|other| other.policy != *policy || other.range != range);
+        let (mut selections, mut prefix_count) = (self.recent.lock(), 0);
+        let index = selections.iter().position(|it| it.policy == *policy && it.range == range);
+        if index.and_then(|index| selections.remove(index)).is_none_or(|it| it.prefixes != prefixes)
+        {
+            self.change_count.fetch_add(1, Ordering::Relaxed);
+        }
         selections.push_front(Selection { policy: policy.clone(), range, prefixes });
         selections.truncate(MAX_SELECTION_COUNT);
         selections.retain(|selection| {

@@ -80,6 +80,9 @@ pub struct BlocklistSummary {
     /// The UDP source ports of the reflected floods in the unexpired results, in ascending order.
     #[serde(default)]
     pub reflection_ports: Vec<u16>,
+    /// The results cannot name this port or a higher one, because of their `max_probed_port`.
+    #[serde(skip)]
+    pub first_unprobed_port: Option<u16>,
     /// Whether the entries have an `origin`.
     #[serde(skip)]
     pub has_origins: bool,

@@ -49,6 +49,15 @@ impl Store {
         recovered_rows.map_or(Ok(()), |rows| self.write_misp_rows(&rows))
     }
 
+    /// Records that the feed has served `prefixes`, which are in ascending order.
+    pub fn record_served_attributes(&self, prefixes: impl Iterator<Item = IpNet>) -> Result<()> {
+        let stored: Vec<Row> =
+            self.database.read_snapshot(|snapshot| read_sequence(snapshot, SEQUENCE_NAME))?;
+        let pairs = join_sorted(stored, prefixes, |row| row.0, |&prefix| prefix);
+        let rows = pairs.filter_map(|(row, prefix)| prefix.map(|it| (it, None)).or(row));
+        self.write_misp_rows(&Vec::from_iter(rows))
+    }
+
     fn write_misp_rows(&self, rows: &[Row]) -> Result<()> {
         (self.database)
             .commit_change(|transaction| write_sequence(transaction, SEQUENCE_NAME, rows.iter()))

@@ -68,11 +68,11 @@ pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 /// A parser's error without the text of the line, which may have a secret such as a webhook's URL.
 /// Errors reach the log and the API.
 #[derive(Debug)]
-pub(crate) struct TomlError(String);
+pub struct TomlError(String);
 
 impl TomlError {
     /// `text` is the parsed document, if `error` has a position.
-    pub(crate) fn new(mut error: toml::de::Error, text: &str) -> Self {
+    pub fn new(mut error: toml::de::Error, text: &str) -> Self {
         let position = error.span().and_then(|span| text.get(..span.start)).map(|preceding| {
             let line = preceding.rsplit('\n').next().unwrap_or_default();
             let line_number = preceding.matches('\n').count() + 1;

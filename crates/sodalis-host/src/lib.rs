@@ -28,7 +28,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 pub use background_thread::run_at_low_priority;
-pub use config_file::{parse_file, parse_private_file, read_toml_file, resolve_paths};
+pub use config_file::{TomlError, parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, read_process_cpu_time};
 pub use disk::{
     Disk, SystemDisk, create_directory_durably, ignore_not_found, is_database_corruption,

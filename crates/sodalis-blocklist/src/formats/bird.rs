@@ -77,7 +77,7 @@ fn format_conditions(
         ReflectedTraffic::TcpReset => format!("{protocol} = 6; tcp flags 0x4/0x4;"),
         ReflectedTraffic::Icmp if version == IpVersion::V4 => format!("{protocol} = 1;"),
         ReflectedTraffic::Icmp => format!("{protocol} = 58;"),
-        ReflectedTraffic::Udp => match list_reflection_ports(&blocklist.summary) {
+        ReflectedTraffic::Udp => match list_reflection_ports(&blocklist.summary, "..") {
             Some(ports) => {
                 let format_ports =
                     |it: &[String]| format!("{protocol} = 17; sport {};", it.join(", "));

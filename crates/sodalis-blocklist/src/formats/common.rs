@@ -103,18 +103,22 @@ impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
     }
 }
 
-/// Returns the ports of [`ReflectedTraffic::Udp`], if there are 1 to [`MAX_REFLECTION_PORT_COUNT`]. They
-/// exclude those of the other vectors.
-pub(super) fn list_reflection_ports(summary: &BlocklistSummary) -> Option<Vec<String>> {
-    let ports = (summary.reflection_ports.iter())
-        .filter(|&&port| port != 0 && get_amplification_vector(port).is_none());
-    let ports = Vec::from_iter(ports.map(u16::to_string));
-    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then_some(ports)
-}
-
-/// Returns [`list_reflection_ports`], separated by commas.
-pub(super) fn join_reflection_ports(summary: &BlocklistSummary) -> Option<String> {
-    list_reflection_ports(summary).map(|ports| ports.join(", "))
+/// Returns the ports of [`ReflectedTraffic::Udp`], if the results name 1 to [`MAX_REFLECTION_PORT_COUNT`]
+/// besides those of the other vectors. The ports that they cannot name follow as a range, whose
+/// bounds `range_separator` joins.
+pub(super) fn list_reflection_ports(
+    summary: &BlocklistSummary,
+    range_separator: &str,
+) -> Option<Vec<String>> {
+    let mut ports = summary.reflection_ports.clone();
+    ports.retain(|&port| port != 0 && get_amplification_vector(port).is_none());
+    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then(|| {
+        ports.retain(|&port| summary.first_unprobed_port.is_none_or(|first| port < first));
+        let range = summary
+            .first_unprobed_port
+            .map(|first| format!("{first}{range_separator}{}", u16::MAX));
+        ports.iter().map(u16::to_string).chain(range).collect()
+    })
 }
 
 pub(super) fn write_json(output: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

@@ -2,9 +2,11 @@
 
 mod allowlist;
 mod impact;
+mod misp_feed;
 mod outputs;
 mod policy;
 mod resumption;
+mod selection_file;
 mod service;
 mod versions;
 

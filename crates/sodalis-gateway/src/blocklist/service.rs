@@ -19,13 +19,16 @@ use sodalis_blocklist::{
 use sodalis_intake::Intake;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_sketch::Vector;
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, watch};
 use tokio::time::Instant;
 
 use super::allowlist::{Allowlist, AllowlistError};
 use super::impact::ImpactMeter;
+use super::misp_feed::MispRecorder;
 use super::outputs::OutputMonitor;
 use super::resumption::Resumption;
+use super::selection_file::read_selections;
 use super::versions::{BlocklistVersion, BlocklistVersions, Readiness};
 use super::{OutputHealth, Policy};
 use crate::clock::convert_to_timestamp;
@@ -42,6 +45,9 @@ pub struct BlocklistService {
     /// That of the last start or reload. The list follows it after a delay.
     pub(super) next_policy: watch::Sender<Arc<Policy>>,
     pub selections: Arc<Selections>,
+    /// [`Selections::get_change_count`] at the last save. Its lock admits one write at a time.
+    pub(super) saved_selection_change_count: Arc<Mutex<u64>>,
+    pub misp_recorder: Arc<MispRecorder>,
     allowlist: Allowlist,
     expiry_checked: Notify,
     /// Whether the list was published without the entries before the start.
@@ -80,13 +86,17 @@ struct State {
     restored_prefixes: Option<Vec<IpNet>>,
     /// The last epoch that published each source port of a reflected flood.
     reflection_ports: BTreeMap<u16, Epoch>,
+    /// The last epoch with each `max_probed_port` that released a source of `udp_reflection`.
+    max_probed_ports: BTreeMap<u16, Epoch>,
     newest_epoch: Option<Epoch>,
     newest_published_epoch: Option<Epoch>,
     /// Of `newest_published_epoch`.
     contributor_count: usize,
     partial_count: usize,
-    /// The newest epoch whose result was no longer available.
+    /// The last epoch with which sources of an unavailable result could expire.
     missing_epoch: Option<Epoch>,
+    /// Whether a result was skipped that may still arrive.
+    is_rebuild_requested: bool,
     readiness: Readiness,
     /// How many changes of the allowlist since the start the list has.
     allowlist_change_count: u64,
@@ -131,7 +141,9 @@ impl BlocklistService {
         let service = Self {
             outputs: OutputMonitor::new(&settings.outputs, registry),
             allowlist,
-            selections: Arc::default(),
+            selections: Arc::new(read_selections(&gateway.host).await),
+            saved_selection_change_count: Arc::default(),
+            misp_recorder: Arc::default(),
             state: Arc::new(State::new(policy.clone()).into()),
             current: watch::Sender::new(None),
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
@@ -183,7 +195,8 @@ impl BlocklistService {
         loop {
             let mut state = self.lock_state().await;
             let policy = policies.borrow_and_update().clone();
-            let needs_rebuild = !state.policy.settings.has_same_listings(&policy.settings);
+            let needs_rebuild = std::mem::take(&mut state.is_rebuild_requested)
+                || !state.policy.settings.has_same_listings(&policy.settings);
             match &mut state.successor {
                 successor if needs_rebuild => *successor = Some(State::new(policy.clone()).into()),
                 Some(successor) => successor.policy = policy.clone(),
@@ -278,6 +291,8 @@ impl BlocklistService {
         let mut state = self.lock_state().await;
         let window_start = self.get_window_start(result.epoch);
         let slow_epoch_count = self.count_slow_scan_epochs(result.epoch);
+        let max_probed_port =
+            self.gateway.get_consortium().get_configuration(result.epoch).layout.max_probed_port;
         let add_sources = move || {
             let Some(state) = state.find_recipient(target, result.epoch) else { return };
             state.newest_epoch = Some(result.epoch);
@@ -285,6 +300,9 @@ impl BlocklistService {
                 state.newest_published_epoch = Some(result.epoch);
                 let ports = result.activity.reflection_ports.iter();
                 state.reflection_ports.extend(ports.map(|&port| (port, result.epoch)));
+                if result.sources.iter().any(|it| it.vectors.contains_flag(Vector::UdpReflection)) {
+                    state.max_probed_ports.insert(max_probed_port, result.epoch);
+                }
                 state.contributor_count = result.contributors.len();
                 state.partial_count = result.partial_contributors.len();
                 state.listings.add_sources(
@@ -302,8 +320,16 @@ impl BlocklistService {
     /// Makes the list stale for as long as the sources of `epoch` would have been listed.
     pub async fn skip_epoch(&self, target: ListingTarget, epoch: Epoch) {
         if let Some(state) = self.lock_state().await.find_recipient(target, epoch) {
-            (state.newest_epoch, state.missing_epoch) = (Some(epoch), Some(epoch));
+            let expiring_epoch = epoch + self.count_slow_scan_epochs(epoch).into();
+            state.newest_epoch = Some(epoch);
+            state.missing_epoch = state.missing_epoch.max(Some(expiring_epoch));
         }
+    }
+
+    /// Makes [`Self::apply_policies_until_rebuild`] return although the policy is unchanged.
+    pub async fn request_rebuild(&self) {
+        self.lock_state().await.is_rebuild_requested = true;
+        self.next_policy.send_modify(|_| {});
     }
 
     /// Takes the entries before the start.
@@ -526,6 +552,10 @@ impl BlocklistService {
             let ports =
                 state.reflection_ports.iter().filter(|(_, epoch)| **epoch >= first_unexpired_epoch);
             blocklist.summary.reflection_ports = ports.map(|(&port, _)| port).collect();
+            let probed_ports = state.max_probed_ports.iter();
+            blocklist.summary.first_unprobed_port = probed_ports
+                .filter(|(_, epoch)| **epoch >= first_unexpired_epoch)
+                .find_map(|(port, _)| port.checked_add(1));
             let known = if has_same_origins { &previous.entries[..] } else { &[] };
             blocklist.set_origins(&policy.enrichment, known);
             blocklist.date_modifications(&previous, now);

@@ -183,9 +183,10 @@ pub async fn check_access(State(api): State<Api>, request: Request, next: Next) 
 async fn is_next_token(api: &Api, secret: &[u8]) -> bool {
     let (views, guard) = (api.views.clone(), api.token_lock.clone().lock_owned().await);
     let read_token = move || {
-        let (_guard, start_config) = (guard, &views.reloader.start_config);
-        let config = GatewayConfig::read_file(&start_config.path).ok();
-        let path = config.and_then(|it| it.find_token_path()).or(start_config.find_token_path());
+        let (_guard, reloader) = (guard, &views.reloader);
+        let config = GatewayConfig::read_file(&reloader.start_config.path).ok();
+        let path = config.and_then(|it| it.find_token_path());
+        let path = path.or_else(|| reloader.token_path.lock().clone());
         ApiToken::read_file(&path?).ok()
     };
     let token = api.main_runtime.spawn_blocking(read_token).await;

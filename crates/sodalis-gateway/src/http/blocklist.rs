@@ -2,7 +2,6 @@
 
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -25,8 +24,6 @@ use super::response_cache::ResponseCache;
 use super::search::{Filter, FilteredQuery, PageQuery};
 use crate::MaterializedViews;
 use crate::blocklist::AllowlistError;
-
-const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const LOADING_MESSAGE: &str = "the gateway is still reading its ledger, or catching up";
 
@@ -103,26 +100,6 @@ impl Api {
         let cause = "the blocklist is unknown, because the newest epoch is failed, withheld or overdue, \
              or has too few contributors for blocklist.min_members";
         blocklist.ok_or_else(|| ApiError::from_unavailability(cause))
-    }
-
-    /// Returns none while the store fails or hangs, so that the feed still has the current entries.
-    async fn record_misp_feed(&self, blocklist: Arc<Blocklist>) -> Vec<MispDeletion> {
-        let record_feed = async {
-            let (guard, store) =
-                (self.lookup_lock.clone().lock_owned().await, self.views.store.clone());
-            let (policy, now) = (self.views.blocklist.get_policy(), self.views.gateway.get_time());
-            let record = move || {
-                let _guard = guard;
-                store.recover_misp_feed(&policy.settings, now)?;
-                store.record_misp_feed(&blocklist)
-            };
-            self.views.gateway.host.run_blocking(record).await
-        };
-        let result = tokio::time::timeout(STORE_TIMEOUT, record_feed).await;
-        let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        result
-            .inspect_err(|error| tracing::warn!("the MISP feed lacks its deletions: {error:#}"))
-            .unwrap_or_default()
     }
 
     async fn render_blocklist(
@@ -241,7 +218,9 @@ pub async fn get_misp_file(
         Ok(([("etag", entity_tag)], Json(event.into_manifest())).into_response())
     } else if file_name == MispEvent::format_file_name(api.views.blocklist.get_format_context()) {
         let blocklist = api.load_known_blocklist().await?;
-        let deletions = api.record_misp_feed(blocklist.clone()).await;
+        let deletions = api.views.record_misp_feed(blocklist.clone()).await;
+        let deletions =
+            deletions.map_err(|error| ApiError::from_unavailability(format!("{error:#}")))?;
         api.render_blocklist(blocklist, Filter::default(), Format::Misp, deletions).await
     } else {
         Err(ApiError::from_missing_resource(format!("the MISP feed has no file {file_name:?}")))

@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sodalis_blocklist::{Enrichment, Evidence, Origin};
+use sodalis_host::run_at_low_priority;
 use sodalis_protocol::Epoch;
 use sodalis_protocol::ledger::{Entry, EpochResult};
 use zstd::bulk::Compressor;
@@ -67,7 +68,7 @@ type DocumentKey = (Epoch, DocumentFormat);
 pub struct DocumentCache {
     index: Mutex<DocumentIndex>,
     /// One admits the serialization of the newest result as JSON, and the other all the rest.
-    serialization_locks: [tokio::sync::Mutex<()>; 2],
+    serialization_locks: [Arc<tokio::sync::Mutex<()>>; 2],
 }
 
 #[derive(Default)]
@@ -114,17 +115,26 @@ impl Api {
         gateway.wait_for_stored_body(entry).await?;
         let is_newest = format == DocumentFormat::Json
             && entry.epoch + 1 == gateway.get_ledger().get_head().next_epoch;
-        let _guard = cache.serialization_locks[usize::from(is_newest)].lock().await;
+        let guard = cache.serialization_locks[usize::from(is_newest)].clone().lock_owned().await;
         if let Some(document) = cache.index.lock().find_document(&key) {
             return Ok(document);
         }
-        let result = gateway.load_result(entry).await?;
-        let max_plain_bytes = if is_newest { MAX_PLAIN_BYTES } else { 0 };
-        let serialize = move || format.serialize_result(&result, max_plain_bytes);
-        let document = gateway.host.run_blocking(serialize).await;
-        let document = document.map_err(ApiError::from_unavailability)?;
-        cache.index.lock().insert_document(key, &document, is_newest, MAX_COMPRESSED_BYTES);
-        Ok(document)
+        let (gateway, cache, entry) = (gateway.clone(), cache.clone(), entry.clone());
+        let create_document = async move {
+            let (_guard, result) = (guard, gateway.load_result(&entry).await?);
+            let max_plain_bytes = if is_newest { MAX_PLAIN_BYTES } else { 0 };
+            let serialize = move || format.serialize_result(&result, max_plain_bytes);
+            let document = gateway.host.run_blocking(serialize).await;
+            let document = document.map_err(ApiError::from_unavailability)?;
+            cache.index.lock().insert_document(key, &document, is_newest, MAX_COMPRESSED_BYTES);
+            Ok(document)
+        };
+        if !is_newest {
+            return create_document.await;
+        }
+        // The newest result is in memory, and all of the API's threads may wait for a disk.
+        let task = self.main_runtime.spawn(run_at_low_priority("api", 1, create_document));
+        task.await.map_err(ApiError::from_unavailability)?
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_protocol::Epoch;
-use sodalis_protocol::ledger::{Entry, EpochResult};
+use sodalis_protocol::ledger::EpochResult;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +19,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first list waits this long for the event store, which knows since when its entries are listed.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Older results hold only slow scanners, so the list waits this long for at most this many of them.
+/// It is then stale until a rebuild has read them.
 const OLD_RESULT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_OLD_RESULT_TIMEOUT_COUNT: u32 = 5;
 
@@ -49,33 +50,43 @@ impl<'a> ListingReader<'a> {
             views.gateway.load_sources(&entry, includes_hostless)
         };
         let window_start = views.get_window_start();
-        if entry.epoch < window_start {
-            if entry.epoch >= blocklist.get_slow_window_start(window_start)
-                && self.timeout_count < MAX_OLD_RESULT_TIMEOUT_COUNT
-            {
-                match timeout(OLD_RESULT_TIMEOUT, load()).await {
-                    Ok(Ok(result)) => {
-                        blocklist.add_result(target, result).await;
-                        self.next_epoch = self.next_epoch.max(entry.epoch + 1);
+        if entry.epoch < blocklist.get_slow_window_start(window_start) {
+            return;
+        }
+        if entry.epoch < window_start && target == ListingTarget::Current {
+            match self.timeout_count < MAX_OLD_RESULT_TIMEOUT_COUNT {
+                true => match timeout(OLD_RESULT_TIMEOUT, load()).await {
+                    Ok(Ok(result)) => blocklist.add_result(target, result).await,
+                    Ok(Err(error)) => {
+                        tracing::debug!("slow scanners are missing: {error}");
+                        blocklist.skip_epoch(target, entry.epoch).await;
                     }
-                    Ok(Err(error)) => tracing::debug!("slow scanners are missing: {error}"),
-                    Err(_) => self.timeout_count += 1,
-                }
+                    Err(_) => {
+                        self.timeout_count += 1;
+                        blocklist.skip_epoch(target, entry.epoch).await;
+                        blocklist.request_rebuild().await;
+                    }
+                },
+                false => blocklist.skip_epoch(target, entry.epoch).await,
             }
+            self.next_epoch = self.next_epoch.max(entry.epoch + 1);
             return;
         }
         if let Some(skipped) = entry.epoch.get_previous().filter(|&it| it >= self.next_epoch) {
             blocklist.skip_epoch(target, skipped).await;
         }
-        let consumer = match target {
-            ListingTarget::Current => "the blocklist",
-            ListingTarget::Successor => "the reload of the blocklist",
+        // The current listings stay in force meanwhile, so their successor also awaits slow scanners.
+        let (consumer, slow_epoch_count) = match target {
+            ListingTarget::Current => ("the blocklist", 0),
+            ListingTarget::Successor => {
+                ("the reload of the blocklist", blocklist.count_slow_scan_epochs(entry.epoch))
+            }
         };
-        match views.wait_in_window(consumer, &entry, load).await {
+        match views.wait_in_window(consumer, entry.epoch + slow_epoch_count.into(), load).await {
             Some(result) => blocklist.add_result(target, result).await,
             None => blocklist.skip_epoch(target, entry.epoch).await,
         }
-        (self.next_epoch, self.timeout_count) = (entry.epoch + 1, 0);
+        (self.next_epoch, self.timeout_count) = (self.next_epoch.max(entry.epoch + 1), 0);
     }
 }
 
@@ -90,7 +101,8 @@ impl MaterializedViews {
         }
     }
 
-    /// Reads the unexpired results again whenever a reloaded policy needs other listings.
+    /// Reads the unexpired results again whenever a reloaded policy needs other listings, or an old
+    /// result was skipped.
     async fn follow_policies(&self) -> Infallible {
         let mut is_rebuilding = false;
         loop {
@@ -131,7 +143,7 @@ impl MaterializedViews {
             let _ = first_unlisted_epoch.wait_for(|&epoch| epoch > entry.epoch).await;
             let load = || self.gateway.load_result(&entry);
             if entry.epoch >= self.get_window_start()
-                && let Some(result) = self.wait_in_window("the dashboard", &entry, load).await
+                && let Some(result) = self.wait_in_window("the dashboard", entry.epoch, load).await
             {
                 self.own_floods.add_result(&result);
                 self.own_sources.add_result(&result, self.blocklist.get_window_start(entry.epoch));
@@ -192,14 +204,14 @@ impl MaterializedViews {
         }
     }
 
-    /// Like [`Self::wait_for_result`], for as long as the sources of `entry` can be listed.
+    /// Like [`Self::wait_for_result`], for as long as the sources that expire with `epoch` can be listed.
     async fn wait_in_window<F: Future<Output = Result<Arc<EpochResult>, ResultError>>>(
         &self,
         consumer: &'static str,
-        entry: &Entry,
+        epoch: Epoch,
         load: impl Fn() -> F,
     ) -> Option<Arc<EpochResult>> {
-        let end_epoch = entry.epoch + self.blocklist.get_window_epoch_count();
+        let end_epoch = epoch + self.blocklist.get_window_epoch_count();
         let expiry = self.gateway.ledger.wait_for_epoch(end_epoch);
         self.wait_for_result(consumer, load, expiry).await
     }

@@ -1,5 +1,6 @@
 //! Applies a changed `gateway.toml` to the running gateway.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct Reloader {
     pub start_config: GatewayConfig,
     /// `None` if the API needs no token.
     pub api_tokens: watch::Sender<Option<Arc<ApiTokens>>>,
+    /// The file from which the full token was last read.
+    pub token_path: parking_lot::Mutex<Option<PathBuf>>,
     /// Admits one reload at a time.
     lock: tokio::sync::Mutex<()>,
     collector_settings: watch::Sender<Option<CollectorSettings>>,
@@ -60,6 +63,7 @@ impl Reloader {
         Self {
             start_config: config.clone(),
             api_tokens: watch::Sender::new(None),
+            token_path: config.find_token_path().into(),
             lock: Default::default(),
             collector_settings: watch::Sender::new(None),
             status: Default::default(),
@@ -101,13 +105,16 @@ impl MaterializedViews {
     }
 
     /// Empties the outputs that neither the next process nor `--withdraw` will know. Fails if the
-    /// configuration is invalid, or if one of them may still have entries. [`Self::run_tasks`] must
-    /// have ended.
+    /// configuration is invalid. [`Self::run_tasks`] must have ended.
     pub async fn prepare_exit(&self) -> anyhow::Result<()> {
         let result = match GatewayConfig::read_file(&self.reloader.start_config.path) {
-            Ok(config) => self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await,
+            Ok(config) => {
+                self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await;
+                Ok(())
+            }
             Err(error) => self.blocklist.withdraw_unexpiring_outputs().await.and(Err(error)),
         };
+        self.blocklist.save_final_selections().await;
         self.save_own_reports().await;
         result
     }
@@ -122,6 +129,7 @@ impl MaterializedViews {
             token_config.api_token_file = config.api_token_file.clone();
             token_config.api_read_token_file = config.api_read_token_file.clone();
         }
+        let token_path = token_config.find_token_path();
         let (host, disk) = (&self.gateway.host, self.gateway.host.get_disk());
         let config = config.clone();
         let load = host.run_blocking(move || {
@@ -133,6 +141,7 @@ impl MaterializedViews {
             return Ok(TOKEN_KEYS.map(String::from).into());
         };
         self.reloader.api_tokens.send_replace(tokens?.map(Arc::new));
+        *self.reloader.token_path.lock() = token_path;
         Ok(Vec::new())
     }
 

@@ -19,7 +19,10 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let runtime = create_gateway_runtime()?;
     if arguments.withdraw {
-        return runtime.block_on(withdraw_entries(&arguments.config));
+        let result = runtime.block_on(withdraw_entries(&arguments.config));
+        // A write to a disk that hangs may still block its thread.
+        runtime.shutdown_background();
+        return result;
     }
     if runtime.block_on(run_gateway(&arguments.config))? == Termination::Restart {
         // That waits for the blocking jobs, as any other return does.

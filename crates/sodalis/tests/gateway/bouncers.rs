@@ -359,3 +359,32 @@ fn pages_by_offset_and_by_id_have_each_decision_once() {
     }
     assert_eq!(gateway.fetch_response("/v1/decisions?limit=all").0, 400);
 }
+
+#[test]
+fn bouncer_without_timeouts_gets_the_deletion_of_a_ban_that_expired_during_a_restart() {
+    for query in ["", "?startup=true"] {
+        let gateway = TestGateway::start_gateway(ENFORCED);
+        let epoch = gateway.publish_sources(create_scanners(1));
+        assert_eq!(poll_changes(&gateway, &create_agent(), "mirror"), json!([[], ["11.0.0.1"]]));
+        gateway.set_time(epoch, 400);
+        let gateway = gateway.restart_gateway(ENFORCED);
+        wait_until("the bouncer gets the deletion", || {
+            let stream = gateway.fetch_json(&format!("/v1/decisions/stream{query}"));
+            (list_values(&stream["deleted"]) == ["11.0.0.1"]).then_some(())
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the ban stays")]
+fn firewall_bouncer_without_timeouts_gets_a_deletion_after_a_missed_minute() {
+    let (gateway, agent) = (TestGateway::start_gateway(ENFORCED), create_agent());
+    gateway.publish_sources(create_scanners(1));
+    assert_eq!(count_changes(&gateway, &agent, ""), [0, 1]);
+    for _ in 0..2 {
+        gateway.append_failed_epochs(30);
+        gateway.publish_sources(Vec::new());
+        poll_changes(&gateway, &create_agent(), "other");
+    }
+    assert_eq!(count_changes(&gateway, &agent, ""), [1, 0], "the ban stays");
+}

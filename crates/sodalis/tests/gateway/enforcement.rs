@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use crate::namespace::Namespace;
 use crate::nftables::is_load_complete;
 use crate::requirements::find_program;
+use crate::routers::set_max_probed_port;
 use crate::support::*;
 
 pub const SCANNER: &str = "11.0.1.1";
@@ -149,9 +150,10 @@ fn check_nftables_enforcement(output_settings: &str, expected_elements: [&str; 2
 fn udp_reflector_is_limited_only_on_the_published_source_ports() {
     let programs = find_program("nft").and(find_program("bird"));
     let Some(link) = programs.and_then(|_| Link::create_namespaces()) else { return };
-    let gateway = TestGateway::start_gateway(
+    let mut gateway = TestGateway::start_gateway(
         "blocklist = { enforce = true, reflector_bytes_per_second = 2100 }",
     );
+    set_max_probed_port(&mut gateway, u16::MAX);
     gateway.publish_findings(&Findings {
         sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
         activity: Activity { reflection_ports: vec![4500, 27_015], ..Activity::default() },
@@ -174,7 +176,8 @@ fn udp_reflector_is_limited_only_on_the_published_source_ports() {
 #[test]
 fn flowspec_output_loads_with_any_number_of_reflection_ports() {
     let Some(bird) = find_program("bird") else { return };
-    let gateway = TestGateway::start_gateway("blocklist = { enforce = true }");
+    let mut gateway = TestGateway::start_gateway("blocklist = { enforce = true }");
+    set_max_probed_port(&mut gateway, u16::MAX);
     for (port_count, expected) in [(128, "proto = 17; sport 2000, "), (2000, "proto = 17; }")] {
         let reflection_ports = (2000..).step_by(2).take(port_count).collect();
         gateway.publish_findings(&Findings {

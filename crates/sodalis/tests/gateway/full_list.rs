@@ -93,7 +93,6 @@ fn list_that_is_too_large_to_buffer_is_streamed_whole() {
 }
 
 #[test]
-#[should_panic(expected = "the restart has exchanged entries")]
 fn restart_replaces_no_entry_that_a_request_selects() {
     let gateway = TestGateway::start_gateway("blocklist.enforce = true");
     gateway.publish_sources(create_scanners(200));
@@ -102,7 +101,34 @@ fn restart_replaces_no_entry_that_a_request_selects() {
     let selection = gateway.fetch_text(path);
     gateway.publish_sources(create_scanners(2000));
     assert_eq!(gateway.fetch_text(path), selection);
+    gateway.prepare_exit().unwrap();
     let is_unchanged =
         gateway.restart_gateway("blocklist.enforce = true").fetch_text(path) == selection;
     assert!(is_unchanged, "the restart has exchanged entries");
+}
+
+#[test]
+fn crash_replaces_no_entry_of_an_output_that_gets_differences() {
+    let settings = "[[blocklist.outputs]]\nformat = 'nftables'\npath = 'script'\ncommand = ['true']\n\
+                    max_script_entries = 0\npolicy.max_entries = 20";
+    let gateway = TestGateway::start_gateway(settings);
+    gateway.publish_sources(create_scanners(20));
+    wait_for_file(&gateway, "data/selections-v1.json", |text| text.contains("11.0.19.1"));
+    gateway.publish_sources(create_scanners(2000));
+    wait_for_file(&gateway, "script", |text| text.contains("as differences"));
+    let command =
+        format!("['sh', '-c', 'cd {} && cat script >> scripts']", gateway.get_path("").display());
+    let gateway = gateway.restart_gateway(&settings.replace("['true']", &command));
+    let scripts = wait_for_file(&gateway, "scripts", |text| text.contains("add rule"));
+    assert!((0..20).all(|index| scripts.contains(&format!("11.0.{index}.1 "))), "{scripts}");
+}
+
+#[test]
+fn damaged_file_of_selections_does_not_prevent_a_start() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.publish_sources(create_scanners(3));
+    let gateway = gateway.restart_after_change("", Groups::InStep, |directory| {
+        std::fs::write(directory.join("selections-v1.json"), "[{").unwrap();
+    });
+    assert_eq!(fetch_list(&gateway, "&max_entries=2").matches("/32").count(), 2);
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use nix::fcntl::{OFlag, open};
 use nix::sys::stat::Mode;
 use sodalis_protocol::Epoch;
+use sodalis_sketch::{Attributes, Findings, Kind, Role, Source};
 
 use crate::hanging_store::HANG_MARKER;
 use crate::outputs::wait_for_file;
@@ -157,6 +158,17 @@ fn firewalls_bouncers_and_reloads_are_served_while_reads_of_a_result_hang() {
 }
 
 #[test]
+fn newest_result_is_served_while_reads_of_an_older_one_hang() {
+    let gateway = TestGateway::start_gateway("");
+    let epoch = publish_uncached_result(&gateway);
+    inspect_hung_result(&gateway, epoch, || {
+        (0..4).for_each(|_| abandon_request(&gateway, "GET", &format!("/v1/epochs/{epoch}")));
+        let newest_epoch = gateway.publish_sources(create_scanners(2));
+        assert_eq!(gateway.fetch_json("/v1/epochs/latest")["epoch"], newest_epoch.0);
+    });
+}
+
+#[test]
 fn first_list_and_its_bans_do_not_wait_for_the_event_store() {
     let settings = "blocklist = { enforce = true, expiry_seconds = 30 }";
     let gateway = TestGateway::start_gateway(settings);
@@ -175,5 +187,76 @@ fn first_list_and_its_bans_do_not_wait_for_the_event_store() {
     outcome.unwrap_or_else(|panic| resume_unwind(panic));
     wait_until("the entry has its first epoch again", || {
         (gateway.fetch_json("/v1/blocklist")["entries"] == entries).then_some(())
+    });
+}
+
+/// Returns a gateway with a slow scanner from the returned epoch, whose other entries have expired.
+fn start_with_slow_scanner() -> (TestGateway, Epoch) {
+    let mut gateway = TestGateway::start_gateway("blocklist.expiry_seconds = 20");
+    gateway.add_version(FIRST_EPOCH + 1, |it| it.detection.slow_scan_window_seconds = 600);
+    gateway.publish_sources(Vec::new());
+    let attributes = Attributes::default().with_kind(Kind::SlowScan);
+    let mut source = Source::new("12.0.0.0/24".parse().unwrap(), 3, attributes);
+    source.add_host("12.0.0.1/32".parse().unwrap(), [Role::SlowScanner].into_iter().collect());
+    let epoch = gateway.publish_sources(vec![source]);
+    publish_uncached_result(&gateway);
+    (gateway, epoch)
+}
+
+#[test]
+fn reload_keeps_the_slow_scanners_of_a_result_that_it_cannot_read() {
+    let (gateway, epoch) = start_with_slow_scanner();
+    inspect_hung_result(&gateway, epoch, || {
+        gateway.write_settings("blocklist.expiry_seconds = 30");
+        // Together they outlast the time for which a start waits for an old result.
+        (0..4).for_each(|_| abandon_request(&gateway, "POST", "/v1/reload"));
+        gateway.publish_sources(create_scanners(2));
+        assert_eq!(gateway.list_blocked(), ["11.0.0.1/32", "11.0.1.1/32", "12.0.0.1/32"]);
+    });
+}
+
+#[test]
+fn start_is_stale_without_an_old_result_and_adds_its_slow_scanners_later() {
+    let (gateway, epoch) = start_with_slow_scanner();
+    let mut body = Vec::new();
+    let settings = "blocklist.expiry_seconds = 20";
+    let gateway = gateway.restart_after_change(settings, Groups::Ahead(epoch + 12), |directory| {
+        let mut files = directory.join("ledger/bodies-v1").read_dir().unwrap().flatten();
+        let prefix = format!("{epoch}-");
+        let path = files.find(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+        body = std::fs::read(path.as_ref().unwrap().path()).unwrap();
+        std::fs::remove_file(path.unwrap().path()).unwrap();
+    });
+    wait_until("the list is served", || gateway.fetch_response("/v1/blocklist").1.find("11.0.0.1"));
+    assert_eq!(gateway.fetch_json("/v1/blocklist")["stale"], true);
+    let body = sodalis_ledger::decompress_body(body.into()).unwrap();
+    gateway.store_findings(epoch, &Findings::decode_bytes(&body).unwrap());
+    wait_until("the list is complete", || {
+        let blocklist = gateway.fetch_json("/v1/blocklist");
+        (blocklist["entry_count"] == 2 && blocklist["stale"] == false).then_some(())
+    });
+}
+
+#[test]
+fn restart_keeps_the_slow_scanners_of_results_beyond_the_retention() {
+    let settings = "retention = '1m'\nblocklist.expiry_seconds = 20";
+    let gateway = start_with_slow_scanner().0.restart_gateway(settings);
+    let expected = gateway.list_blocked();
+    assert_eq!(expected, ["11.0.0.1/32", "12.0.0.1/32"]);
+    publish_uncached_result(&gateway);
+    assert_eq!(gateway.restart_gateway(settings).list_blocked(), expected);
+}
+
+#[test]
+#[should_panic(expected = "Timeout")]
+fn events_are_served_while_reads_of_a_result_hang() {
+    let gateway = TestGateway::start_gateway("");
+    let epoch = publish_uncached_result(&gateway);
+    inspect_hung_result(&gateway, epoch, || {
+        (0..4).for_each(|_| abandon_request(&gateway, "GET", &format!("/v1/epochs/{epoch}")));
+        let request = ureq::get(format!("{}/v1/events", gateway.url)).config().proxy(None);
+        let request = request.timeout_global(Some(Duration::from_secs(5))).build();
+        let mut response = request.header("X-Api-Key", &gateway.token).call().unwrap();
+        assert_contains(&response.body_mut().read_to_string().unwrap(), "11.0.0.1");
     });
 }

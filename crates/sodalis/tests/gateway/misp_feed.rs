@@ -1,5 +1,6 @@
 //! The times and deletions from which a MISP instance learns of changes.
 
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use serde_json::Value;
 use sodalis_history::Store;
 use sodalis_sketch::{Attributes, Kind, Role, Source};
@@ -68,4 +69,44 @@ fn feed_deletes_the_attributes_that_it_served_before_an_old_store_was_restored()
         Vec::from_iter(attributes.iter().map(|it| (it["value"].as_str(), it["deleted"].as_bool()))),
         [(Some("11.0.0.1"), Some(true))]
     );
+}
+
+/// Serves an attribute while the store cannot be opened, repairs the store, and lets the entry expire.
+fn check_deletion_after_store_failure(has_restart: bool) {
+    let settings = "blocklist = { enforce = true, expiry_seconds = 30 }";
+    let gateway = TestGateway::start_gateway(settings);
+    let epoch = gateway.publish_sources(create_scanners(1));
+    let [store_path, saved_path] =
+        [Store::FILE_NAME, "saved"].map(|name| gateway.get_path("data").join(name));
+    let mut gateway = gateway.restart_after_change(settings, Groups::Ahead(epoch + 1), |_| {
+        std::fs::rename(&store_path, &saved_path).unwrap();
+        std::fs::create_dir(&store_path).unwrap();
+    });
+    wait_until("the list is served", || gateway.fetch_response("/v1/blocklist").1.find("11.0.0.1"));
+    assert_eq!(fetch_event(&gateway)["Attribute"][0]["to_ids"], true);
+    // An exchange, so that the gateway never finds the file absent.
+    let repair_store = || {
+        let flags = RenameFlags::RENAME_EXCHANGE;
+        renameat2(AT_FDCWD, &saved_path, AT_FDCWD, &store_path, flags).unwrap();
+    };
+    match has_restart {
+        true => {
+            gateway = gateway.restart_after_change(settings, Groups::InStep, |_| repair_store())
+        }
+        false => repair_store(),
+    }
+    (0..4).for_each(|_| _ = gateway.publish_sources(Vec::new()));
+    let attribute = &fetch_event(&gateway)["Attribute"][0];
+    assert!(attribute["value"] == "11.0.0.1" && attribute["deleted"] == true, "no deletion");
+}
+
+#[test]
+fn feed_deletes_the_attributes_that_it_served_while_the_store_failed() {
+    check_deletion_after_store_failure(false);
+}
+
+#[test]
+#[should_panic(expected = "no deletion")]
+fn feed_deletes_the_attributes_of_a_process_that_ended_while_the_store_failed() {
+    check_deletion_after_store_failure(true);
 }

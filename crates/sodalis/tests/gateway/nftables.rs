@@ -169,3 +169,22 @@ fn previous_list_stays_in_force_while_a_restarted_gateway_loads_differences() {
     let mut later_rulesets = rulesets.split("table inet").skip_while(|it| !is_blocked(it));
     assert_eq!(later_rulesets.find(|ruleset| !is_blocked(ruleset)), None);
 }
+
+/// The kernel can expire an element between the `add` and the `delete` of one script.
+#[test]
+fn difference_that_is_refused_once_is_repeated_without_loading_the_whole_list() {
+    let Some(container) = Container::start_process() else { return };
+    let refusal =
+        "&& if test -e refuse; then rm refuse; echo No such file or directory; exit 1; fi &&";
+    let settings = (container.format_settings("max_script_entries = 0", "cat rules >> scripts"))
+        .replacen("&&", refusal, 1);
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(100));
+    container.wait_for_list(&gateway);
+    std::fs::write(gateway.get_path("refuse"), "").unwrap();
+    gateway.run_command("allowlist add 11.0.0.1 --reason audit").unwrap();
+    wait_until("a script is refused", || (!gateway.get_path("refuse").exists()).then_some(()));
+    gateway.run_command("allowlist add 11.0.1.1 --reason audit").unwrap();
+    container.wait_for_list(&gateway);
+    assert_eq!(gateway.read_file("scripts").matches("11.0.50.1").count(), 1);
+}

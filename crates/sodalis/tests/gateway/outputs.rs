@@ -312,3 +312,14 @@ fn enforcement_without_a_root_zone_is_a_reported_problem() {
         assert_eq!(status.contains("root_zone_missing"), is_reported, "settings={settings}");
     }
 }
+
+#[test]
+#[should_panic(expected = "no rule drops the probes")]
+fn scanner_that_has_also_reflected_is_still_filtered() {
+    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    gateway.publish_sources(vec![create_flooder("11.0.0.1", &[Vector::Ntp])]);
+    gateway.publish_sources(create_scanners(1));
+    let routes = gateway.fetch_text("/v1/blocklist?format=flowspec");
+    let has_rule = routes.lines().any(|it| it.contains("11.0.0.1") && !it.contains("sport = 123"));
+    assert!(has_rule, "no rule drops the probes");
+}

@@ -9,6 +9,7 @@ use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::enforcement::{BYSTANDER, Link, REFLECTOR, SCANNER, publish_attackers};
+use crate::namespace::Namespace;
 use crate::requirements::find_program;
 use crate::support::*;
 
@@ -33,7 +34,7 @@ fn frr_example_drops_the_packets_of_listed_sources() {
         )
     });
     let settings = format!("blocklist.enforce = true\n{}", outputs.concat());
-    let gateway = TestGateway::start_in(directory.clone(), &settings);
+    let mut gateway = TestGateway::start_in(directory.clone(), &settings);
     publish_attackers(&gateway);
     wait_until("both files have the entries", || {
         let read_file = |name| std::fs::read_to_string(gateway.get_path(name)).unwrap_or_default();
@@ -103,6 +104,7 @@ fn frr_example_drops_the_packets_of_listed_sources() {
         }
     }
 
+    set_max_probed_port(&mut gateway, u16::MAX);
     // As FlowSpec rules, this list would crash zebra, and its ports would reset the session.
     let scanners = (0..200).map(|index| create_scanner(&format!("12.0.{index}.1")));
     let reflector = create_flooder("11.0.9.1", &[Vector::UdpReflection]);
@@ -128,9 +130,16 @@ fn frr_example_drops_the_packets_of_listed_sources() {
     assert_eq!(link.count_delivered(SCANNER, 4000), 20);
 }
 
+/// Publishes a result, after which the layout has `port` instead of the tests' default of 1,023.
+pub fn set_max_probed_port(gateway: &mut TestGateway, port: u16) {
+    let epoch = gateway.publish_sources(Vec::new());
+    gateway.add_version(epoch + 1, |it| it.layout.max_probed_port = port);
+}
+
 /// Returns the nftables script and the FlowSpec routes for a `udp_reflection` entry.
-fn render_reflector_rules(reflection_ports: Vec<u16>) -> [String; 2] {
-    let gateway = TestGateway::start_gateway("blocklist.enforce = true");
+fn render_reflector_rules(max_probed_port: u16, reflection_ports: Vec<u16>) -> [String; 2] {
+    let mut gateway = TestGateway::start_gateway("blocklist.enforce = true");
+    set_max_probed_port(&mut gateway, max_probed_port);
     gateway.publish_findings(&Findings {
         sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
         activity: Activity { reflection_ports, ..Activity::default() },
@@ -141,29 +150,46 @@ fn render_reflector_rules(reflection_ports: Vec<u16>) -> [String; 2] {
 
 #[test]
 fn ports_of_other_vectors_do_not_narrow_the_limit_of_a_udp_reflector() {
-    let [script, routes] = render_reflector_rules(vec![0, 53, 123]);
+    let [script, routes] = render_reflector_rules(u16::MAX, vec![0, 53, 123]);
     assert_contains(&script, "meta l4proto udp");
     assert_contains(&routes, "proto = 17; }");
-    let [script, routes] = render_reflector_rules(vec![123, 3283, 11_211]);
+    let [script, routes] = render_reflector_rules(u16::MAX, vec![123, 3283, 11_211]);
     assert_contains(&script, "udp sport { 3283 }");
     assert_contains(&routes, "proto = 17; sport 3283; }");
 }
 
 /// The entry reflects from port 3283, which is above `max_probed_port`, and another flood from port 69.
 #[test]
-#[should_panic(expected = "port 3283 is not limited")]
 fn udp_reflector_with_an_unnamed_port_stays_limited_beside_a_named_port() {
-    let [_, routes] = render_reflector_rules(vec![69]);
-    assert!(
-        routes.contains("proto = 17; }") || routes.contains("3283"),
-        "port 3283 is not limited"
-    );
+    let [script, routes] = render_reflector_rules(1023, vec![69]);
+    assert_contains(&script, "udp sport { 69, 1024-65535 }");
+    assert_contains(&routes, "proto = 17; sport 69, 1024..65535; }");
+    if let Some(namespace) =
+        find_program("nft").and(find_program("bird")).and_then(|_| Namespace::create_isolated())
+    {
+        for (command, text) in [("nft -f", script), ("bird -p -c", routes + "router id 1;")] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, text).unwrap();
+            namespace.run_command(&format!("{command} {}", file.path().display()));
+        }
+    }
+    let [script, _] = render_reflector_rules(1023, Vec::new());
+    assert_contains(&script, "meta l4proto udp");
+}
+
+/// The entry reflects from port 3283, which too few members report, and another flood from port 69.
+#[test]
+#[should_panic(expected = "port 3283 is not limited")]
+fn udp_reflector_with_a_rarely_reported_port_stays_limited_beside_a_named_port() {
+    let [_, routes] = render_reflector_rules(u16::MAX, vec![69]);
+    let is_limited = routes.contains("proto = 17; }") || routes.contains("3283");
+    assert!(is_limited, "port 3283 is not limited");
 }
 
 #[test]
 fn flowspec_rule_has_at_most_64_ports() {
     let ports = Vec::from_iter(2000..2100);
-    let [_, routes] = render_reflector_rules(ports.clone());
+    let [_, routes] = render_reflector_rules(u16::MAX, ports.clone());
     let parse_ports = |line: &str| {
         let (list, _) = line.split_once("sport ")?.1.split_once(';')?;
         Some(Vec::from_iter(list.split(", ").map(|port| port.parse::<u16>().unwrap())))

@@ -125,8 +125,10 @@ fn gateway_continues_the_history_of_every_release_that_has_one() {
             Some(fetch_history(&gateway)).filter(|found| found["searched"] == expected["searched"])
         });
         assert_eq!(history, expected);
-        // This gateway is in a dry run, so it deletes the bans that the stored one has sent.
-        let changes = gateway.fetch_json("/v1/decisions/stream");
+        // This gateway is in a dry run, so it deletes the unexpired bans that the stored one has sent.
+        let headers = [("User-Agent", "crowdsec-firewall-bouncer")];
+        let mut response = gateway.send_with_token("/v1/decisions/stream", &headers);
+        let changes: Value = response.body_mut().read_json().unwrap();
         assert_eq!(changes["deleted"].as_array().map(Vec::len), Some(3), "{changes}");
     }
 }

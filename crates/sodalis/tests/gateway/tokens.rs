@@ -58,6 +58,18 @@ fn invalid_token_refuses_the_reload_and_an_unknown_one_cannot_request_it() {
 }
 
 #[test]
+fn token_at_a_previous_path_cannot_request_the_reload_of_an_invalid_file() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.reload_settings("api_token_file = 'token'");
+    gateway.write_settings("api_token_file = 'token'\nretentoin = '1d'");
+    for (token, expected) in [(gateway.token.as_str(), 401), (TOKEN, 422)] {
+        let request = ureq::post(format!("{}/v1/reload", gateway.url)).config().proxy(None).build();
+        let error = request.header("X-Api-Key", token).send_empty().unwrap_err();
+        assert!(matches!(error, ureq::Error::StatusCode(code) if code == expected), "{error}");
+    }
+}
+
+#[test]
 fn alarm_shows_neither_the_layout_key_nor_losses_and_still_verifies() {
     let keys = TestConsortium::new(5);
     let successor = keys.consortium.get_latest().create_successor(FIRST_EPOCH + 100);

@@ -5,6 +5,7 @@ use std::process::Command;
 use tempfile::TempDir;
 
 use crate::outputs::wait_for_file;
+use crate::requirements::require_or_skip;
 use crate::support::*;
 
 #[test]
@@ -128,13 +129,89 @@ fn exit_empties_the_outputs_that_no_other_process_will_know() {
 }
 
 #[test]
-#[should_panic(expected = "the route stays")]
-fn withdrawal_after_a_crash_survives_a_typo_in_the_path_of_an_output() {
-    let settings = "blocklist.outputs = [{ format = 'bird', path = 'routes', command = ['true'] }]";
-    let gateway = TestGateway::start_gateway(settings);
+fn withdrawal_after_a_crash_survives_a_typo_in_any_key_or_value_of_an_output() {
+    for (original, typo) in [
+        ("path", "paht"),
+        ("format", "fromat"),
+        ("command", "comand"),
+        ("'routes'", "'rotues'"),
+        ("'bird'", "'brid'"),
+        ("'cp'", "'pc'"),
+        ("blocklist.", "# blocklist."),
+    ] {
+        let gateway = TestGateway::start_gateway("");
+        let [path, loaded] = ["routes", "loaded"].map(|name| gateway.get_path(name));
+        let settings = format!(
+            "blocklist.outputs = [{{ format = 'bird', path = 'routes', command = ['cp', {path:?}, {loaded:?}] }}]"
+        );
+        gateway.publish_sources(create_scanners(1));
+        gateway.reload_settings(&settings);
+        wait_until("the output is loaded", || {
+            let status = gateway.fetch_json("/v1/status");
+            status["blocklist_outputs"][0]["updated"].as_str().map(drop)
+        });
+        assert_contains(&gateway.read_file("loaded"), "11.0.0.1");
+        wait_for_file(&gateway, "data/outputs-v1.json", |text| text.contains("routes"));
+        gateway.write_settings(&settings.replacen(original, typo, 1));
+        let result = gateway.run_command("gateway --withdraw");
+        assert!(!gateway.read_file("loaded").contains("11.0.0.1"), "typo={typo}: {result:?}");
+    }
+}
+
+fn run_withdrawal(directory: &TempDir, config: &str) -> Result<String, String> {
+    std::fs::write(directory.path().join("gateway.toml"), config).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
+    capture_output(
+        command.args(["gateway", "--withdraw", "--config", "gateway.toml"]).current_dir(directory),
+    )
+}
+
+#[test]
+fn withdrawal_runs_no_command_that_another_user_has_recorded() {
+    let directory = TempDir::new().unwrap();
+    let record_path = directory.path().join("outputs-v1.json");
+    let record =
+        r#"{"outputs": [{"format": "bird", "path": "list", "command": ["touch", "loaded"]}]}"#;
+    std::fs::write(&record_path, record).unwrap();
+    for (user_id, is_run) in [(65_534, false), (0, true)] {
+        let result = std::os::unix::fs::chown(&record_path, Some(user_id), None);
+        let Some(()) = require_or_skip(result.ok(), "root") else { return };
+        run_withdrawal(&directory, "data_directory = '.'").unwrap();
+        assert_eq!(directory.path().join("loaded").exists(), is_run);
+        assert_eq!(record_path.exists(), !is_run);
+    }
+}
+
+#[test]
+fn withdrawal_logs_no_text_of_an_invalid_file() {
+    for config in [
+        "[[webhooks]]\nurl = 'https://hooks.example.net/s3cr3t\n",
+        "[[blocklist.outputs]]\nformat = 'text'\npath = 'list'\ncommand = 'curl -u s3cr3t'\n",
+    ] {
+        let error = run_withdrawal(&TempDir::new().unwrap(), config).unwrap_err();
+        assert!(error.contains("may keep its entries") && !error.contains("s3cr3t"), "{error}");
+    }
+}
+
+#[test]
+fn withdrawal_of_an_output_waits_for_no_other() {
+    // The first command ends only after the second has run.
+    let config = "blocklist.outputs = [
+        { format = 'text', path = 'a', command = ['sh', '-c', 'until test -e loaded; do sleep 0.1; done'] },
+        { format = 'bird', path = 'b', command = ['touch', 'loaded'] },
+    ]";
+    run_withdrawal(&TempDir::new().unwrap(), config).unwrap();
+}
+
+#[test]
+fn removed_output_that_fails_does_not_turn_a_restart_into_a_stop() {
+    const KEPT: &str = "[[blocklist.outputs]]\nformat = 'bird'\npath = 'routes'\n";
+    let gateway = TestGateway::start_gateway(&format!(
+        "{KEPT}[[blocklist.outputs]]\nformat = 'flowspec'\npath = 'rules'\ncommand = ['false']"
+    ));
     gateway.publish_sources(create_scanners(1));
     wait_for_file(&gateway, "routes", |text| text.contains("11.0.0.1"));
-    gateway.write_settings(&settings.replace("path", "paht"));
-    assert_contains(&gateway.run_command("gateway --withdraw").unwrap_err(), "paht");
-    assert!(!gateway.read_file("routes").contains("11.0.0.1"), "the route stays");
+    gateway.write_settings(KEPT);
+    gateway.prepare_exit().unwrap();
+    assert_contains(&gateway.read_file("routes"), "11.0.0.1");
 }

@@ -84,9 +84,7 @@ impl Poll {
         };
         match self.delivery {
             _ if has_lapsed && self.kind == BouncerKind::Firewall => false,
-            Delivery::Startup | Delivery::Unknown => {
-                !has_lapsed || self.kind == BouncerKind::Custom
-            }
+            Delivery::Startup | Delivery::Unknown => true,
             Delivery::Exact { sequence } | Delivery::AtLeast { sequence } => {
                 change_sequence > sequence
             }

@@ -8,7 +8,7 @@ use sodalis_sketch::Vector;
 
 use super::TABLE;
 use crate::formats::common::{
-    IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, join_reflection_ports,
+    IpVersion, REFLECTED_TRAFFIC, ReflectedTraffic, list_reflection_ports,
 };
 use crate::{Action, BlocklistEntry, BlocklistSummary, FormatContext};
 
@@ -92,8 +92,8 @@ impl Rule {
             (ReflectedTraffic::TcpSynAck, _) => "tcp flags & (syn | ack) == syn | ack".into(),
             (ReflectedTraffic::TcpReset, _) => "tcp flags & rst == rst".into(),
             (ReflectedTraffic::Icmp, _) => "meta l4proto { icmp, ipv6-icmp }".into(),
-            (ReflectedTraffic::Udp, _) => match join_reflection_ports(summary) {
-                Some(ports) => format!("udp sport {{ {ports} }}"),
+            (ReflectedTraffic::Udp, _) => match list_reflection_ports(summary, "-") {
+                Some(ports) => format!("udp sport {{ {} }}", ports.join(", ")),
                 None => "meta l4proto udp".into(),
             },
         }

@@ -5,6 +5,7 @@ mod files;
 mod health;
 mod in_place;
 mod nftables;
+mod record;
 mod withdrawal;
 
 use std::collections::BTreeSet;
@@ -53,8 +54,17 @@ impl Loader<'_> {
 }
 
 impl BlocklistService {
-    /// Runs one task for each path. A reload interrupts none of them, and none shares its file.
+    /// Updates the outputs, and stores what a later process needs to continue or withdraw them.
     pub async fn update_outputs(&self) -> Infallible {
+        tokio::select! {
+            never = self.run_output_tasks() => never,
+            never = self.record_outputs() => never,
+            never = self.save_selections_periodically() => never,
+        }
+    }
+
+    /// Runs one task for each path. A reload interrupts none of them, and none shares its file.
+    async fn run_output_tasks(&self) -> Infallible {
         let table_changes = watch::Sender::new(());
         let (mut versions, mut tasks) = (self.follow_versions(), FuturesUnordered::new());
         let (mut policies, mut active_paths) = (self.next_policy.subscribe(), BTreeSet::new());

@@ -24,6 +24,9 @@ const RESERVED_FILE_BYTES: usize = 256 << 10;
 const MAX_UNPRIVILEGED_SCRIPT_ENTRIES: usize = 50;
 /// How glibc and musl describe `EMSGSIZE`, with which `nft` then fails.
 const BUFFER_ERRORS: [&str; 2] = ["Message too long", "Message too large"];
+/// How `nft` fails if the kernel expires one or many elements between their `add` and `delete`.
+const EXPIRY_ERRORS: [&str; 2] = ["No such file or directory", "No buffer space available"];
+const MAX_DIFFERENCE_ATTEMPT_COUNT: usize = 3;
 /// An unchanged complete script is loaded again after this time, in case the table was flushed.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(12);
 /// Differences are loaded at least this often. They renew timeouts, and fail if the table was flushed.
@@ -184,10 +187,24 @@ impl<'a> NftablesLoader<'a> {
             differences.render_next_script(self.get_batch_size(), service.get_format_context())
         {
             self.write_script(script).await?;
-            run_command(&self.file.output.command).await?;
+            self.load_difference().await?;
         }
         self.differences = Some(differences);
         Ok(())
+    }
+
+    /// A script fails as a whole, so it can be repeated. If the table has lost its state, it fails again.
+    async fn load_difference(&self) -> anyhow::Result<()> {
+        let command = &self.file.output.command;
+        for _ in 1..MAX_DIFFERENCE_ATTEMPT_COUNT {
+            match run_command(command).await {
+                Err(error) if EXPIRY_ERRORS.iter().any(|it| error.to_string().contains(it)) => {
+                    tracing::debug!("repeating a difference: {error:#}");
+                }
+                result => return result,
+            }
+        }
+        run_command(command).await
     }
 
     fn get_batch_size(&self) -> usize {

@@ -1,42 +1,96 @@
 //! Empties the outputs while the gateway is not running.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::join_all;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use sodalis_blocklist::{
     Blocklist, BlocklistSettings, BlocklistSummary, FormatContext, OutputSettings,
 };
+use sodalis_host::TomlError;
 use sodalis_protocol::Name;
+use tokio::time::{sleep, timeout};
 use toml::{Table, Value};
 
+use super::UPDATE_TIMEOUT;
 use super::files::{run_command, write_or_overwrite_file};
 use super::in_place::write_removals;
+use super::record::{RECORD_FILE, read_record};
 use crate::blocklist::BlocklistService;
 
-/// Empties and reloads the outputs in the file `config_path` whose entries cannot expire while the
-/// gateway is not running. Neither an output that fails nor an error in the file stops the others.
+/// The record is on the data disk, whose hang must not keep the routes.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
+/// No later process knows a removed output, so an exit repeats its withdrawal.
+const MAX_EXIT_ATTEMPT_COUNT: usize = 3;
+const EXIT_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// What a withdrawal needs of a configuration file.
+struct RecoveredSettings {
+    member: Name,
+    data_directory: Option<PathBuf>,
+    settings: BlocklistSettings,
+    /// The first error that may hide an output or its command.
+    validity: Result<(), TomlError>,
+}
+
+/// Empties and reloads the outputs whose entries cannot expire while the gateway is not running: those
+/// in the file `config_path`, and those that the last process has recorded. Neither an output that
+/// fails or hangs nor an error in the file stops the others. A blocking job may outlast it.
 pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
     let describe_file = || format!("cannot read {}", config_path.display());
     let bytes = std::fs::read(config_path).with_context(describe_file)?;
-    let (member, mut settings, validity) = recover_settings(&String::from_utf8_lossy(&bytes));
+    let RecoveredSettings { member, mut data_directory, mut settings, validity } =
+        recover_settings(&String::from_utf8_lossy(&bytes));
     let paths = settings.outputs.iter_mut().map(|output| &mut output.path);
-    sodalis_host::resolve_paths(config_path, paths);
+    sodalis_host::resolve_paths(config_path, paths.chain(&mut data_directory));
+    let mut record_path = data_directory.map(|directory| directory.join(RECORD_FILE));
+    if let Some(path) = record_path.clone() {
+        match run_disk_job(RECORD_TIMEOUT, move || read_record(&path)).await {
+            Ok(outputs) => add_recorded_outputs(&mut settings.outputs, outputs),
+            Err(error) => {
+                tracing::warn!(%error, "cannot use {RECORD_FILE}, so only the configured outputs are emptied");
+                record_path = None;
+            }
+        }
+    }
     settings.outputs.retain(|output| !output.format.has_expiries());
-    let describe_error = || format!("an output of {} may keep its entries", config_path.display());
-    withdraw_outputs(&member, &settings).await.and(validity.with_context(describe_error))
+    withdraw_outputs(&member, &settings).await?;
+    if let Some(path) = record_path {
+        // The paths of the recorded outputs may get other uses. If it stays, they are emptied again.
+        let _ = run_disk_job(RECORD_TIMEOUT, move || std::fs::remove_file(path)).await;
+    }
+    validity.with_context(|| format!("an output of {} may keep its entries", config_path.display()))
 }
 
-/// Returns what a withdrawal needs of the configuration `text`, and the first error that may hide an
-/// output or its command.
-fn recover_settings(text: &str) -> (Name, BlocklistSettings, anyhow::Result<()>) {
+/// A file keeps the recorded format, because its reader has loaded that.
+fn add_recorded_outputs(outputs: &mut Vec<OutputSettings>, recorded_outputs: Vec<OutputSettings>) {
+    for recorded in recorded_outputs {
+        outputs.retain(|output| {
+            std::path::absolute(&output.path).is_ok_and(|path| path != recorded.path)
+                || (output.format == recorded.format && output.command != recorded.command)
+        });
+        outputs.push(recorded);
+    }
+}
+
+async fn run_disk_job<T: Send + 'static>(
+    duration: Duration,
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    timeout(duration, tokio::task::spawn_blocking(job)).await??
+}
+
+fn recover_settings(text: &str) -> RecoveredSettings {
     fn read_field<T: DeserializeOwned>(table: &Value, key: &str) -> Option<T> {
         table.get(key)?.clone().try_into().ok()
     }
     let (sections, mut validity) = match text.parse::<Table>() {
         Ok(document) => (vec![document.into()], Ok(())),
-        Err(error) => (recover_sections(text), Err(error.into())),
+        Err(error) => (recover_sections(text), Err(TomlError::new(error, text))),
     };
     let enforce = sections.iter().find_map(|it| read_field(it.get("blocklist")?, "enforce"));
     let member = sections.iter().find_map(|section| read_field(section, "member"));
@@ -49,7 +103,7 @@ fn recover_settings(text: &str) -> (Name, BlocklistSettings, anyhow::Result<()>)
             Value::Array(items) => values.extend(items.iter().rev()),
             Value::Table(table) if table.contains_key("path") || table.contains_key("command") => {
                 let output = value.clone().try_into::<OutputSettings>();
-                validity = validity.and(output.map(drop).map_err(anyhow::Error::from));
+                validity = validity.and(output.map(drop).map_err(|it| TomlError::new(it, "")));
                 if let Some((format, path)) =
                     read_field(value, "format").zip(read_field(value, "path"))
                 {
@@ -67,7 +121,9 @@ fn recover_settings(text: &str) -> (Name, BlocklistSettings, anyhow::Result<()>)
         }
     }
     // Only the identifier of a MISP event depends on the name.
-    (member.unwrap_or_else(|| "unknown".parse().expect("it is a valid name")), settings, validity)
+    let member = member.unwrap_or_else(|| "unknown".parse().expect("it is a valid name"));
+    let data_directory = sections.iter().find_map(|section| read_field(section, "data_directory"));
+    RecoveredSettings { member, data_directory, settings, validity }
 }
 
 /// Parses each header of `text` with its keys by itself, and leaves out each key that has a syntax
@@ -97,16 +153,26 @@ impl BlocklistService {
         withdraw_outputs(&self.gateway.member, &settings).await
     }
 
-    /// Empties the outputs whose file or nftables table none of `kept_outputs` continues.
-    pub async fn withdraw_outputs_except(
-        &self,
-        kept_outputs: &[OutputSettings],
-    ) -> anyhow::Result<()> {
+    /// Empties the outputs whose file or nftables table none of `kept_outputs` continues. A failure is
+    /// only logged: an output may have been removed because it no longer works.
+    pub async fn withdraw_outputs_except(&self, kept_outputs: &[OutputSettings]) {
         let mut settings = self.get_policy().settings.clone();
         settings.outputs.retain(|output| {
             kept_outputs.iter().all(|kept| kept.path != output.path && !kept.has_same_table(output))
         });
-        withdraw_outputs(&self.gateway.member, &settings).await
+        let withdraw_repeatedly = async {
+            for _ in 1..MAX_EXIT_ATTEMPT_COUNT {
+                match withdraw_outputs(&self.gateway.member, &settings).await {
+                    Ok(()) => return Ok(()),
+                    Err(_) => sleep(EXIT_RETRY_DELAY).await,
+                }
+            }
+            withdraw_outputs(&self.gateway.member, &settings).await
+        };
+        let result = timeout(UPDATE_TIMEOUT, withdraw_repeatedly).await;
+        if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            tracing::error!("a removed output may keep its entries: {error:#}");
+        }
     }
 }
 
@@ -115,26 +181,30 @@ pub fn create_unknown_list(settings: &BlocklistSettings) -> Blocklist {
     Blocklist { summary, entries: Vec::new() }
 }
 
+/// Withdraws all outputs concurrently, and returns the first error.
 async fn withdraw_outputs(member: &Name, settings: &BlocklistSettings) -> anyhow::Result<()> {
-    let context = FormatContext::new(member, settings, Timestamp::now());
-    let blocklist = create_unknown_list(settings);
-    let withdraw_output =
-        async |OutputSettings { format, path, command, policy, .. }: &OutputSettings| {
-            let blocklist = policy.select_entries(&blocklist, &[]);
-            write_or_overwrite_file(path, &format.render_file(&blocklist, context)).or_else(
-                |error| {
-                    write_removals(path, *format, &blocklist, context).map(drop).map_err(|_| error)
-                },
-            )?;
-            run_command(command).await
-        };
-    let mut result = Ok(());
-    for output in &settings.outputs {
-        let describe_failure =
-            || format!("cannot withdraw the entries in {}", output.path.display());
-        result = result.and(withdraw_output(output).await.with_context(describe_failure));
-    }
-    result
+    let withdrawals = settings.outputs.iter().map(|output| async move {
+        let result = withdraw_output(member.clone(), settings.clone(), output).await;
+        result.with_context(|| format!("cannot withdraw the entries in {}", output.path.display()))
+    });
+    join_all(withdrawals).await.into_iter().collect()
+}
+
+async fn withdraw_output(
+    member: Name,
+    settings: BlocklistSettings,
+    output: &OutputSettings,
+) -> anyhow::Result<()> {
+    let OutputSettings { format, path, command, policy, .. } = output.clone();
+    let write = move || {
+        let context = FormatContext::new(&member, &settings, Timestamp::now());
+        let blocklist = policy.select_entries(&create_unknown_list(&settings), &[]);
+        write_or_overwrite_file(&path, &format.render_file(&blocklist, context)).or_else(|error| {
+            write_removals(&path, format, &blocklist, context).map(drop).map_err(|_| error)
+        })
+    };
+    run_disk_job(UPDATE_TIMEOUT, write).await?;
+    run_command(&command).await
 }
 
 #[cfg(test)]
@@ -150,10 +220,11 @@ mod tests {
             )
         };
         for line in ["'-s' '/ctl',", "'-s', '/ctl,", "-s, '/ctl',", "socket', '/ctl',", "'-s';"] {
-            let (_, settings, validity) = recover_settings(&format_config(line, ""));
+            let RecoveredSettings { settings, validity, .. } =
+                recover_settings(&format_config(line, ""));
             assert!(validity.is_err() && settings.outputs[0].command.is_empty(), "line={line}");
         }
-        let (_, settings, _) =
+        let RecoveredSettings { settings, .. } =
             recover_settings(&format_config("'-s', '/ctl',", "policy.enforce true"));
         assert_eq!(settings.outputs[0].command, ["birdc", "-s", "/ctl", "configure"]);
     }

@@ -1,0 +1,101 @@
+//! Records what the MISP feed serves, because each attribute needs a deletion later.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use sodalis_blocklist::{Blocklist, MispDeletion};
+use sodalis_history::Store;
+use tokio::time::{sleep, timeout};
+
+use crate::MaterializedViews;
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Twice the largest list. They take about 150 MB.
+const MAX_UNRECORDED_COUNT: usize = 4_000_000;
+
+#[derive(Default)]
+pub struct MispRecorder {
+    /// The attributes that were served while the store failed or hung.
+    unrecorded_prefixes: Mutex<BTreeSet<IpNet>>,
+    /// Admits one update of the store at a time.
+    write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The task that repeats failed writes holds it.
+    retry_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl MispRecorder {
+    /// Blocks. The caller holds `write_lock`.
+    fn store_unrecorded_prefixes(&self, store: &Store) -> anyhow::Result<()> {
+        let mut prefixes = std::mem::take(&mut *self.unrecorded_prefixes.lock());
+        if prefixes.is_empty() {
+            return Ok(());
+        }
+        let result = store.record_served_attributes(prefixes.iter().copied());
+        result.inspect_err(|_| self.unrecorded_prefixes.lock().append(&mut prefixes))
+    }
+}
+
+impl MaterializedViews {
+    /// Records that the feed serves `blocklist`, and returns its deletions. It returns none while the
+    /// store fails or hangs, so that the feed still has the current entries.
+    pub(crate) async fn record_misp_feed(
+        self: &Arc<Self>,
+        blocklist: Arc<Blocklist>,
+    ) -> anyhow::Result<Vec<MispDeletion>> {
+        let (policy, now, served) =
+            (self.blocklist.get_policy(), self.gateway.get_time(), blocklist.clone());
+        let record = self.update_misp_rows(move |store| {
+            store.recover_misp_feed(&policy.settings, now)?;
+            store.record_misp_feed(&served)
+        });
+        let result = timeout(STORE_TIMEOUT, record).await;
+        result.unwrap_or_else(|elapsed| Err(elapsed.into())).or_else(|error| {
+            tracing::warn!("the MISP feed lacks its deletions: {error:#}");
+            let mut unrecorded = self.blocklist.misp_recorder.unrecorded_prefixes.lock();
+            if unrecorded.len() >= MAX_UNRECORDED_COUNT {
+                return Err(error.context("cannot record the attributes of the MISP feed"));
+            }
+            unrecorded.extend(blocklist.list_prefixes());
+            self.start_misp_retries();
+            Ok(Vec::new())
+        })
+    }
+
+    /// Stores the unrecorded attributes as soon as possible, because a restart may precede the next fetch.
+    fn start_misp_retries(self: &Arc<Self>) {
+        let Ok(guard) = self.blocklist.misp_recorder.retry_lock.clone().try_lock_owned() else {
+            return;
+        };
+        let views = self.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(RETRY_DELAY).await;
+                let result = views.update_misp_rows(|_| Ok(())).await;
+                let unrecorded = views.blocklist.misp_recorder.unrecorded_prefixes.lock();
+                if result.is_ok() && unrecorded.is_empty() {
+                    // Under the lock, so that the next addition starts another task.
+                    return drop(guard);
+                }
+            }
+        });
+    }
+
+    /// Stores the unrecorded attributes, and then runs the blocking `update`.
+    async fn update_misp_rows<T: Send + 'static>(
+        &self,
+        update: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (recorder, store) = (self.blocklist.misp_recorder.clone(), self.store.clone());
+        let guard = recorder.write_lock.clone().lock_owned().await;
+        let job = move || {
+            let _guard = guard;
+            recorder.store_unrecorded_prefixes(&store)?;
+            update(&store)
+        };
+        self.gateway.host.run_blocking(job).await
+    }
+}
