@@ -20,13 +20,16 @@ use crate::database::Database;
 use crate::events::Tracker;
 use crate::tables::{CREATION_TIME_KEY, read_metadata, write_metadata};
 use crate::updates::{EpochUpdate, ListUpdate};
-use crate::{AddressIndex, EventId, EventLog, OwnFloodUpdate, OwnReports, Trends, snapshot};
+use crate::{
+    AddressIndex, EventId, EventLog, OwnFlood, OwnFloodUpdate, OwnReports, Trends, snapshot,
+};
 
 pub struct Store {
     pub events: EventLog,
     pub addresses: AddressIndex,
     pub trends: Trends,
     pub(crate) database: Arc<Database>,
+    timing: Timing,
     retention: Duration,
     writer: Mutex<Writer>,
 }
@@ -82,6 +85,7 @@ impl Store {
             addresses: AddressIndex::new(database.clone(), timing, retention),
             trends: Trends::new(database.clone(), timing),
             database,
+            timing,
             retention,
             writer: Mutex::default(),
         }
@@ -110,7 +114,7 @@ impl Store {
     pub fn apply_update(&self, update: Update) -> Result<EventId> {
         let Update { generation, time, epoch, list } = update;
         self.use_tracker(|tracker, _| {
-            epoch.inspect(|epoch| tracker.record_epoch(epoch, time));
+            epoch.inspect(|epoch| tracker.record_epoch(epoch, self.timing, time));
             list.inspect(|list| tracker.record_list(list, time));
             let history_epoch = epoch.filter(|epoch| self.addresses.is_next_epoch(epoch));
             let segment =
@@ -148,6 +152,11 @@ impl Store {
             }
             Ok(tracker.progress.last_id)
         })
+    }
+
+    /// Returns the member's floods that have a start event and no end.
+    pub fn list_own_floods(&self) -> Result<Vec<OwnFlood>> {
+        self.use_tracker(|tracker, _| Ok(tracker.list_own_floods()))
     }
 
     /// Adds `epoch` to only the address history and the trends, which lag after a start.

@@ -499,3 +499,21 @@ export async function signOut({ page, waitForText, signIn }) {
   await waitForText("#alerts", "needs its API token");
   assert.deepEqual([(await page.innerText("header")).trim(), await page.title()], ["Sodalis", "Sodalis"]);
 }
+
+/** @param {Context} context */
+export async function dateMissedChanges({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#changes", "Shared flood ended");
+  assert.match(await page.innerText("#changes"),
+    /08:01:00\s*Shared flood ended ntp\s*08:00:30\s*Listed 11\.0\.0\.1\/32\s*08:00:30\s*Several members flooded ntp/);
+  await waitForText("#timeline", /08:00:30 UTC: 1 listed.*Several members: ntp, from 08:00:30 UTC to 08:01:00 UTC/);
+}
+
+/** @param {Context} context */
+export async function showStoppedRecords({ page, waitForText, signIn }) {
+  await signIn();
+  await waitForText("#timeline", /This member: ntp, from 08:00:00 UTC to /);
+  assert.match(await page.innerText("#changes"), /08:00:20\s*Flow records stopped during a flood 198\.18\.1\.0\/24 ntp/);
+  assert.equal(await page.locator("#changes .good").count(), 0);
+  await waitForText("#timeline", "to 08:00:20 UTC, when the flow records stopped");
+}

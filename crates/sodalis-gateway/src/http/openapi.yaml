@@ -140,6 +140,10 @@ paths:
           in: query
           description: It must divide `seconds` into at most 1,440 intervals.
           schema: { type: integer, minimum: 1, default: 60 }
+        - name: max_changes
+          in: query
+          description: It applies separately to the changes of the blocklist, and to each other type.
+          schema: { type: integer, minimum: 0, maximum: 10000, default: 50 }
       responses:
         "200":
           description: The summary.
@@ -147,7 +151,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [step_seconds, intervals, floods, changes]
+                required: [step_seconds, intervals, floods, changes, omitted_change_count]
                 properties:
                   intervals: { type: array, items: { type: object, required: [start, listed_count, removed_count] } }
                   floods:
@@ -155,7 +159,7 @@ paths:
                     type: array
                     items: { type: object, required: [is_own, vector, start, end] }
                   changes:
-                    description: The newest 50 runs of events with the same time and type.
+                    description: The changes of the period by second and type, the newest first.
                     type: array
                     items: { type: object, required: [time, type, count, examples] }
         default: { $ref: "#/components/responses/error" }
@@ -184,7 +188,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [searched, missing, match_count, sources]
+                required: [since, searched, missing, match_count, sources]
                 properties:
                   sources: { type: array, items: { $ref: "#/components/schemas/Releases" } }
             text/csv: { schema: { type: string } }
@@ -607,8 +611,9 @@ paths:
                   epochs: { type: array, items: { $ref: "#/components/schemas/Summary" } }
                   own_floods:
                     type: object
-                    required: [count, packets_per_second, bits_per_second, heaviest]
+                    required: [is_known, count, packets_per_second, bits_per_second, heaviest]
                     properties:
+                      is_known: { type: boolean, description: Whether enough records have arrived since the start to rule out a flood. }
                       heaviest: { type: array, maxItems: 100, items: { $ref: "#/components/schemas/OwnFlood" } }
                   own_source_count: { type: integer }
                   last_event_id: { type: integer, format: int64 }
@@ -922,6 +927,8 @@ components:
       properties:
         id: { type: integer, format: int64 }
         time: { type: string, format: date-time }
+        occurred: { type: string, format: date-time, description: When the change took effect if that was over 10 s before `time`. }
+        flows_stopped: { type: boolean, description: Present in an `own_flood_ended` if the flood's exporter has stopped sending records. }
         epoch: { type: integer }
         type:
           enum: [source_listed, source_changed, source_expired, flood_started, flood_ended, own_source_listed,

@@ -22,6 +22,12 @@ impl MaterializedViews {
 
     pub(super) async fn store_own_floods(&self) -> Infallible {
         let (mut follower, mut epoch) = (self.own_floods.follow_floods(), Epoch::default());
+        // The log may be restored from a backup until then.
+        self.events.wait_until_current().await;
+        let store = self.store.clone();
+        let read = move || store.list_own_floods();
+        self.own_floods
+            .inherit_floods(self.retry_storage_job("read the member's floods", read).await);
         loop {
             epoch = follower.wait_for_epoch(epoch).await;
             // An earlier event would hide that the disk is an old one.

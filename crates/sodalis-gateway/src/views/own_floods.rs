@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -54,6 +55,9 @@ pub struct OwnFloodSummary {
     pub packets_per_second: u64,
     pub bits_per_second: u64,
     pub heaviest: Vec<OwnFlood>,
+    /// Whether the floods that ended last did so because their records stopped.
+    #[serde(skip)]
+    pub flows_stopped: bool,
 }
 
 #[derive(Default)]
@@ -61,8 +65,14 @@ struct FloodTable {
     ongoing: BTreeMap<(IpNet, Vector), OngoingFlood>,
     /// Of the last evidence with a flood.
     totals: FloodTotals,
-    /// Those whose end has not been given to the store.
-    ended: VecDeque<OwnFlood>,
+    /// Those whose end has not been given to the store, each with whether its records have stopped.
+    ended: VecDeque<(OwnFlood, bool)>,
+    /// The same for those that ended last.
+    flows_stopped: bool,
+    /// Those of an earlier process that this one has not seen. `None` until the store has been read.
+    inherited: Option<Vec<OwnFlood>>,
+    /// The last epoch with a record of each exporter that has recently sent one.
+    feed_epochs: BTreeMap<u64, Epoch>,
     /// The epoch that the detector closed last.
     closed_epoch: Epoch,
     /// The epoch that this process closed first.
@@ -84,6 +94,8 @@ struct OngoingFlood {
     first_epoch: Epoch,
     /// The last epoch whose evidence listed it.
     listed_epoch: Epoch,
+    /// The last epoch in which its records arrived, and the exporters that may have sent them.
+    last_records: (Epoch, Arc<[u64]>),
 }
 
 /// Yields each closed epoch once its floods can be announced.
@@ -102,45 +114,71 @@ impl FloodTable {
             self.first_record_epoch.get_or_insert(epoch);
         }
         let elapsed_count = epoch.0.abs_diff(self.first_closed_epoch.get_or_insert(epoch).0);
-        self.is_complete =
-            elapsed_count >= u64::from(window_seconds) / timing.epoch_seconds + END_EPOCH_COUNT;
+        let window_count = u64::from(window_seconds) / timing.epoch_seconds;
+        self.is_complete = elapsed_count >= window_count + END_EPOCH_COUNT;
+        self.feed_epochs.extend(evidence.feeds.keys().map(|&feed| (feed, epoch)));
+        self.feed_epochs
+            .retain(|_, last| epoch.0.abs_diff(last.0) < window_count + END_EPOCH_COUNT);
         if !evidence.flooded_destinations.is_empty() {
             self.totals = evidence.flood_totals;
         }
+        let carriers = evidence.feeds.iter().filter(|(_, has_observations)| **has_observations);
+        let carriers = Arc::<[u64]>::from_iter(carriers.map(|(&feed, _)| feed));
         for destination in &evidence.flooded_destinations {
             let &FloodedDestination { prefix, vector, packets_per_second, bits_per_second, .. } =
                 destination;
-            let previous = self.ongoing.remove(&(prefix, vector));
-            let first_epoch = previous.as_ref().map_or(destination.last_epoch, |it| it.first_epoch);
-            let previous = previous.map(|it| it.flood);
             let [first_flow_epoch, last_flow_epoch] = destination.flow_epochs;
-            let start_time = convert_to_timestamp(timing.get_start_millis(first_flow_epoch));
-            let close_time = convert_to_timestamp(timing.get_close_millis(last_flow_epoch));
             let flood = OwnFlood {
                 destination: prefix,
                 vector,
-                first_seen: previous.map_or(start_time, |it| it.first_seen.min(start_time)),
-                last_seen: previous.map_or(close_time, |it| it.last_seen.max(close_time)),
+                first_seen: convert_to_timestamp(timing.get_start_millis(first_flow_epoch)),
+                last_seen: convert_to_timestamp(timing.get_close_millis(last_flow_epoch)),
                 packets_per_second,
                 bits_per_second,
-                peak_packets_per_second: previous
-                    .map_or(0, |it| it.peak_packets_per_second)
-                    .max(packets_per_second),
-                peak_bits_per_second: previous
-                    .map_or(0, |it| it.peak_bits_per_second)
-                    .max(bits_per_second),
+                peak_packets_per_second: packets_per_second,
+                peak_bits_per_second: bits_per_second,
                 spoofed: destination.spoofed,
-                shared: previous.and_then(|it| it.shared),
+                shared: None,
             };
-            self.ongoing
-                .insert((prefix, vector), OngoingFlood { flood, first_epoch, listed_epoch: epoch });
+            let record_epoch = destination.last_epoch;
+            let ongoing = self.ongoing.entry((prefix, vector)).or_insert(OngoingFlood {
+                flood,
+                first_epoch: record_epoch,
+                listed_epoch: epoch,
+                last_records: (record_epoch, carriers.clone()),
+            });
+            (ongoing.flood, ongoing.listed_epoch) = (flood.merge_earlier(&ongoing.flood), epoch);
+            if ongoing.last_records.0 != record_epoch {
+                ongoing.last_records = (record_epoch, carriers.clone());
+            }
         }
+        self.merge_inherited_floods();
         // The clock may have stepped back.
         let has_ended = |it: &OngoingFlood| epoch.0.abs_diff(it.listed_epoch.0) >= END_EPOCH_COUNT;
         let ended = self.ongoing.extract_if(.., |_, ongoing| has_ended(ongoing));
-        self.ended.extend(ended.map(|(_, ongoing)| ongoing.flood));
+        let ended = Vec::from_iter(ended.map(|(_, OngoingFlood { flood, last_records, .. })| {
+            // An exporter that flushes once in a window can do so an epoch early.
+            let min_epoch = last_records.0 + window_count.saturating_sub(1).max(1);
+            let has_stopped = |feed| self.feed_epochs.get(feed).is_none_or(|&it| it < min_epoch);
+            (flood, last_records.1.iter().any(has_stopped))
+        }));
+        if !ended.is_empty() {
+            self.flows_stopped = ended.iter().any(|&(_, flows_stopped)| flows_stopped);
+        }
+        self.ended.extend(ended);
         self.ended.drain(..self.ended.len().saturating_sub(MAX_UNSTORED_COUNT));
         self.mark_shared_floods();
+    }
+
+    fn merge_inherited_floods(&mut self) {
+        let Some(inherited) = &mut self.inherited else { return };
+        inherited.retain(|earlier| {
+            let Some(OngoingFlood { flood, .. }) = self.ongoing.get_mut(&earlier.get_key()) else {
+                return !self.is_complete;
+            };
+            *flood = flood.merge_earlier(earlier);
+            false
+        });
     }
 
     /// `activity` is `None` unless the epoch is published.
@@ -176,7 +214,9 @@ impl FloodTable {
         floods.sort_by_key(|flood| Reverse(flood.packets_per_second));
         let totals = if floods.is_empty() { FloodTotals::default() } else { self.totals };
         OwnFloodSummary {
-            is_known: self.first_record_epoch.is_some_and(|epoch| epoch != self.closed_epoch),
+            is_known: self.first_record_epoch.is_some_and(|epoch| epoch != self.closed_epoch)
+                && (self.is_complete || self.inherited.as_ref().is_some_and(Vec::is_empty)),
+            flows_stopped: self.flows_stopped,
             count: floods.len(),
             packets_per_second: totals.packets_per_second,
             bits_per_second: totals.bits_per_second,
@@ -210,6 +250,14 @@ impl OwnFloods {
         self.update_table(|table| table.add_evidence(epoch, evidence, timing, window_seconds));
     }
 
+    /// Takes the `floods` that an earlier process has announced and not ended.
+    pub fn inherit_floods(&self, floods: Vec<OwnFlood>) {
+        self.update_table(|table| {
+            table.inherited = Some(floods);
+            table.merge_inherited_floods();
+        });
+    }
+
     /// Returns whether this process has run for long enough to know every flood.
     pub fn is_complete(&self) -> bool {
         self.table.borrow().is_complete
@@ -220,6 +268,7 @@ impl OwnFloods {
         let mut update = OwnFloodUpdate { epoch, ..OwnFloodUpdate::default() };
         self.table.send_if_modified(|table| {
             update.is_complete = table.is_complete;
+            update.has_records = !table.feed_epochs.is_empty();
             update.ongoing = table.list_floods(epoch);
             update.ended = std::mem::take(&mut table.ended).into();
             false
@@ -309,7 +358,7 @@ mod tests {
         }
         close_epoch(&mut table, 105, &[]);
         assert_eq!(table.summarize_floods().count, 0);
-        let flood = table.ended[0];
+        let (flood, _) = table.ended[0];
         assert_eq!([flood.packets_per_second, flood.peak_packets_per_second], [7, 9]);
         assert_eq!([flood.first_seen, flood.last_seen].map(|it| it.as_second()), [1000, 1040]);
     }

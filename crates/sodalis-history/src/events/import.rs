@@ -110,7 +110,7 @@ impl Tracker {
             progress.deleted_millis = progress.deleted_millis.max(time.as_millisecond());
         }
         // The epoch of an own flood may have had no result yet.
-        if !matches!(event.change, Change::OwnFloodStarted(_) | Change::OwnFloodEnded(_)) {
+        if !matches!(event.change, Change::OwnFloodStarted(_) | Change::OwnFloodEnded { .. }) {
             progress.next_epoch = progress.next_epoch.max(Some(epoch + 1));
         }
         (progress.next_listed_epoch, progress.imported_id) = (progress.next_epoch, id);
@@ -127,7 +127,7 @@ impl Tracker {
             Change::OwnFloodStarted(flood) => {
                 self.own_floods.insert(flood.get_key(), (id, flood));
             }
-            Change::OwnFloodEnded(flood) => {
+            Change::OwnFloodEnded { flood, .. } => {
                 self.own_floods.remove(&flood.get_key());
             }
             _ => {}

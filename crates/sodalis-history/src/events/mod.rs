@@ -36,6 +36,9 @@ pub struct Event {
     pub id: EventId,
     /// When the gateway recorded the change. It never decreases.
     pub time: Timestamp,
+    /// When the change took effect, if that was over 10 s earlier, as during a stop.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub occurred: Option<Timestamp>,
     /// The epoch that caused the change; for an expiry, the newest published one.
     pub epoch: Epoch,
     #[serde(flatten)]
@@ -66,7 +69,13 @@ pub enum Change {
         evidence: Evidence,
     },
     OwnFloodStarted(OwnFlood),
-    OwnFloodEnded(OwnFlood),
+    OwnFloodEnded {
+        #[serde(flatten)]
+        flood: OwnFlood,
+        /// Whether the flow records have stopped, so that the flood may continue.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        flows_stopped: bool,
+    },
 }
 
 /// A flood of one of the member's prefixes with one vector.
@@ -91,6 +100,20 @@ pub struct OwnFlood {
 impl OwnFlood {
     pub fn get_key(&self) -> (IpNet, Vector) {
         (self.destination, self.vector)
+    }
+
+    /// Returns this state of a flood with the period and the peaks of an `earlier` one.
+    pub fn merge_earlier(self, earlier: &Self) -> Self {
+        Self {
+            first_seen: self.first_seen.min(earlier.first_seen),
+            last_seen: self.last_seen.max(earlier.last_seen),
+            peak_packets_per_second: self
+                .peak_packets_per_second
+                .max(earlier.peak_packets_per_second),
+            peak_bits_per_second: self.peak_bits_per_second.max(earlier.peak_bits_per_second),
+            shared: self.shared.max(earlier.shared),
+            ..self
+        }
     }
 }
 

@@ -15,26 +15,32 @@ use super::{Change, OwnFlood, Tracker};
 pub struct OwnFloodUpdate {
     pub epoch: Epoch,
     pub ongoing: Vec<OwnFlood>,
-    /// Those that have ended since the previous update, in order.
-    pub ended: Vec<OwnFlood>,
+    /// Those that have ended since the previous update, in order, each with whether its records have stopped.
+    pub ended: Vec<(OwnFlood, bool)>,
     /// Whether an announced flood that `ongoing` lacks has ended. A detector that has just started
     /// may not have seen it yet.
     pub is_complete: bool,
+    /// Whether any flow record has arrived recently.
+    pub has_records: bool,
 }
 
 impl Tracker {
+    pub fn list_own_floods(&self) -> Vec<OwnFlood> {
+        self.own_floods.values().map(|&(_, flood)| flood).collect()
+    }
+
     /// Appends the events that turn the announced floods into those of `update`.
     pub fn record_own_floods(&mut self, update: &OwnFloodUpdate, now: Timestamp) {
         self.check_committed_id(now);
-        for &flood in &update.ended {
+        for &(flood, flows_stopped) in &update.ended {
             self.update_own_flood(flood, update.epoch, now);
-            self.end_own_flood(flood.get_key(), update.epoch, now);
+            self.end_own_flood(flood.get_key(), flows_stopped, update.epoch, now);
         }
         if update.is_complete {
             let ongoing_keys = BTreeSet::from_iter(update.ongoing.iter().map(OwnFlood::get_key));
             let keys = self.own_floods.keys().filter(|key| !ongoing_keys.contains(key));
             for key in Vec::from_iter(keys.copied()) {
-                self.end_own_flood(key, update.epoch, now);
+                self.end_own_flood(key, !update.has_records, update.epoch, now);
             }
         }
         for &flood in &update.ongoing {
@@ -45,16 +51,7 @@ impl Tracker {
     /// Announces a new `flood`. Of a known one, keeps the period and the peaks that an earlier process has seen.
     fn update_own_flood(&mut self, flood: OwnFlood, epoch: Epoch, now: Timestamp) {
         if let Some((_, stored)) = self.own_floods.get_mut(&flood.get_key()) {
-            let merged = OwnFlood {
-                first_seen: flood.first_seen.min(stored.first_seen),
-                last_seen: flood.last_seen.max(stored.last_seen),
-                peak_packets_per_second: flood
-                    .peak_packets_per_second
-                    .max(stored.peak_packets_per_second),
-                peak_bits_per_second: flood.peak_bits_per_second.max(stored.peak_bits_per_second),
-                shared: flood.shared.max(stored.shared),
-                ..flood
-            };
+            let merged = flood.merge_earlier(stored);
             self.unstored.has_changed_own_floods |= std::mem::replace(stored, merged) != merged;
         } else {
             let id = self.add_event(epoch, now, Change::OwnFloodStarted(flood));
@@ -63,9 +60,15 @@ impl Tracker {
         }
     }
 
-    fn end_own_flood(&mut self, key: (IpNet, Vector), epoch: Epoch, now: Timestamp) {
+    fn end_own_flood(
+        &mut self,
+        key: (IpNet, Vector),
+        flows_stopped: bool,
+        epoch: Epoch,
+        now: Timestamp,
+    ) {
         if let Some((_, flood)) = self.own_floods.remove(&key) {
-            self.add_event(epoch, now, Change::OwnFloodEnded(flood));
+            self.add_event(epoch, now, Change::OwnFloodEnded { flood, flows_stopped });
             self.unstored.has_changed_own_floods = true;
         }
     }
@@ -112,7 +115,7 @@ mod tests {
         }
         let lines = open_store().events.read_batch(start_id).unwrap().lines;
         let event: crate::Event = serde_json::from_str(&lines).unwrap();
-        let Change::OwnFloodEnded(flood) = event.change else { panic!("event={event:?}") };
+        let Change::OwnFloodEnded { flood, .. } = event.change else { panic!("event={event:?}") };
         assert_eq!([flood.first_seen, flood.last_seen].map(|it| it.as_second()), [10, 30]);
         assert_eq!([flood.peak_packets_per_second, flood.peak_bits_per_second], [9, 9000]);
     }

@@ -75,7 +75,8 @@ impl Tracker {
         if past_time.is_some() && Some(next_epoch) <= self.progress.next_listed_epoch {
             return;
         }
-        let list_second = past_time.unwrap_or(now).as_second();
+        let list_time = past_time.unwrap_or(now);
+        let list_second = list_time.as_second();
         // The source has expired and returned since the announced list.
         let is_interrupted = |old: &AnnouncedEntry, new: &BlocklistEntry| {
             past_time.is_some()
@@ -98,14 +99,19 @@ impl Tracker {
             additions.extend(new.filter(|new| continued.is_none() && !is_repeated(new)));
             match (old, continued) {
                 (Some(old), Some(new)) => {
-                    self.update_entry(old, new, enforce, get_epoch(new.last_epoch), now)
+                    self.update_entry(old, new, enforce, get_epoch(new.last_epoch), list_time, now)
                 }
                 (Some(old), None) => {
                     let has_expired = old.expiry_second <= list_second;
                     let reason =
                         if has_expired { RemovalReason::Expired } else { RemovalReason::Policy };
-                    self.add_event(
+                    // Format 1 has no expiries.
+                    let expiry = Timestamp::from_second(old.expiry_second).ok();
+                    self.add_past_event(
                         get_epoch(old.first_epoch),
+                        expiry
+                            .filter(|_| has_expired && old.expiry_second > 0)
+                            .unwrap_or(list_time),
                         now,
                         Change::SourceExpired { prefix: old.prefix, reason },
                     );
@@ -116,12 +122,12 @@ impl Tracker {
             }
         }
         entries.retain(|entry| entry.listed_id != REMOVED);
-        let additions = additions.into_iter().map(|entry| {
-            AnnouncedEntry::new(
-                entry,
-                self.add_event(get_epoch(entry.last_epoch), now, Change::SourceListed(*entry)),
-                0,
-            )
+        let additions = additions.into_iter().map(|entry: &BlocklistEntry| {
+            // Otherwise the policy has added it, or it continues a listing that has expired here.
+            let is_new_release = Some(entry.first_epoch) >= next_listed_epoch;
+            let change_time = if is_new_release { entry.since } else { list_time };
+            let (epoch, change) = (get_epoch(entry.last_epoch), Change::SourceListed(*entry));
+            AnnouncedEntry::new(entry, self.add_past_event(epoch, change_time, now, change), 0)
         });
         insert_sorted(&mut entries, additions.collect(), |entry| entry.prefix);
         (self.entries, self.progress.enforce) = (entries, enforce);
@@ -134,11 +140,13 @@ impl Tracker {
         entry: &BlocklistEntry,
         enforce: bool,
         epoch: Epoch,
+        list_time: Timestamp,
         now: Timestamp,
     ) {
         let mut new = AnnouncedEntry::new(entry, old.listed_id, old.changed_id);
         if (old.action, old.limited_vectors) != (new.action, new.limited_vectors) {
-            new.changed_id = self.add_event(epoch, now, Change::SourceChanged(*entry));
+            new.changed_id =
+                self.add_past_event(epoch, list_time, now, Change::SourceChanged(*entry));
         }
         // Without a second release, only a change of `expiry_seconds` moves the expiry.
         let is_replaced =

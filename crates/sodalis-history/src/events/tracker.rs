@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ipnet::IpNet;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sodalis_blocklist::{Evidence, SentBan};
 use sodalis_protocol::Epoch;
+use sodalis_protocol::config::Timing;
 use sodalis_sketch::{Activity, Flag, Vector};
 
 use super::id::EventId;
@@ -21,6 +22,8 @@ pub(super) const MAX_BATCH_LENGTH: usize = 128;
 /// A flood ends after this many published epochs without it, so that one absent member does not
 /// end it and start it again.
 const FLOOD_END_EPOCH_COUNT: u32 = 2;
+/// An event that is recorded later than this after its change has the field `occurred`.
+const MAX_UNSTATED_DELAY: SignedDuration = SignedDuration::from_secs(10);
 
 /// Returns the id after which a process continues at `time`. No log appends one event a
 /// microsecond, so it exceeds every id that has been served, also from a disk that was rolled back.
@@ -138,7 +141,7 @@ impl Tracker {
     }
 
     /// Records the floods and the member's own sources of an epoch, unless it has been recorded.
-    pub fn record_epoch(&mut self, update: &EpochUpdate, now: Timestamp) {
+    pub fn record_epoch(&mut self, update: &EpochUpdate, timing: Timing, now: Timestamp) {
         self.check_committed_id(now);
         if self.progress.next_epoch <= Some(update.epoch) {
             self.progress.next_epoch = Some(update.epoch + 1);
@@ -146,14 +149,28 @@ impl Tracker {
                 activity, own_sources, first_unexpired_epoch, ..
             } = update.findings
             {
-                self.record_floods(update.epoch, activity, now);
-                self.record_own_sources(update.epoch, own_sources, first_unexpired_epoch, now);
+                let close_millis = timing.get_close_millis(update.epoch) as i64;
+                let close_time = Timestamp::from_millisecond(close_millis).unwrap_or(now);
+                self.record_floods(update.epoch, activity, close_time, now);
+                self.record_own_sources(
+                    update.epoch,
+                    own_sources,
+                    first_unexpired_epoch,
+                    close_time,
+                    now,
+                );
             }
         }
     }
 
     /// Takes the `activity` of a published `epoch`.
-    fn record_floods(&mut self, epoch: Epoch, activity: &Activity, now: Timestamp) {
+    fn record_floods(
+        &mut self,
+        epoch: Epoch,
+        activity: &Activity,
+        close_time: Timestamp,
+        now: Timestamp,
+    ) {
         for &vector in Vector::ALL {
             let flood = activity.floods.iter().find(|flood| flood.vector == vector);
             let spoofed = activity.spoofed_floods.contains_flag(vector);
@@ -163,12 +180,12 @@ impl Tracker {
                     if is_active { 0 } else { ongoing.absent_epoch_count + 1 };
                 if ongoing.absent_epoch_count >= FLOOD_END_EPOCH_COUNT {
                     self.progress.floods.remove(&vector);
-                    self.add_event(epoch, now, Change::FloodEnded { vector });
+                    self.add_past_event(epoch, close_time, now, Change::FloodEnded { vector });
                 }
             } else if is_active {
                 let min_packets_per_second = flood.map_or(0, |flood| flood.min_packets_per_second);
                 let change = Change::FloodStarted { vector, min_packets_per_second, spoofed };
-                let id = self.add_event(epoch, now, change);
+                let id = self.add_past_event(epoch, close_time, now, change);
                 self.progress.floods.insert(vector, OngoingFlood { id, absent_epoch_count: 0 });
             }
         }
@@ -180,22 +197,41 @@ impl Tracker {
         epoch: Epoch,
         sources: &[(IpNet, Evidence)],
         first_unexpired_epoch: Epoch,
+        close_time: Timestamp,
         now: Timestamp,
     ) {
         self.unstored.has_changed_own_sources |= self.own_sources.len() + sources.len() > 0;
         self.own_sources.retain(|_, last_epoch| *last_epoch >= first_unexpired_epoch);
         for &(prefix, evidence) in sources {
             if self.own_sources.insert(prefix, epoch).is_none() {
-                self.add_event(epoch, now, Change::OwnSourceListed { prefix, evidence });
+                self.add_past_event(
+                    epoch,
+                    close_time,
+                    now,
+                    Change::OwnSourceListed { prefix, evidence },
+                );
             }
         }
     }
 
     pub(super) fn add_event(&mut self, epoch: Epoch, now: Timestamp, change: Change) -> EventId {
+        self.add_past_event(epoch, now, now, change)
+    }
+
+    /// Adds the event of a `change` that took effect at `change_time`.
+    pub(super) fn add_past_event(
+        &mut self,
+        epoch: Epoch,
+        change_time: Timestamp,
+        now: Timestamp,
+        change: Change,
+    ) -> EventId {
+        let occurred =
+            (now.duration_since(change_time) > MAX_UNSTATED_DELAY).then_some(change_time);
         let Progress { last_id, last_time, loss_id, .. } = self.progress;
         let min_id = if std::mem::take(&mut self.needs_new_ids) { convert_to_id(now) } else { 0 };
         let id = last_id.max(loss_id).max(min_id) + 1;
-        self.append_event(&Event { id, time: now.max(last_time), epoch, change });
+        self.append_event(&Event { id, time: now.max(last_time), occurred, epoch, change });
         id
     }
 

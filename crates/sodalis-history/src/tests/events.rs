@@ -447,16 +447,18 @@ fn start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end() {
         shared: None,
     };
     let record_floods = |store: &Store, ongoing, ended, is_complete, seconds| {
-        let update = OwnFloodUpdate { epoch: Epoch(9), ongoing, ended, is_complete };
+        let update =
+            OwnFloodUpdate { epoch: Epoch(9), ongoing, ended, is_complete, has_records: true };
         store.record_own_floods(&update, get_time(seconds)).unwrap();
         Vec::from_iter(read_events(store, 0).into_iter().map(|event| event.change))
     };
-    let (start, end) = (Change::OwnFloodStarted(flood), Change::OwnFloodEnded(flood));
+    let (start, end) =
+        (Change::OwnFloodStarted(flood), Change::OwnFloodEnded { flood, flows_stopped: false });
     let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
     let store = open_store(&directory);
     // The first flood has ended while the store could not be written.
     let expected = [start.clone(), end.clone(), start.clone()];
-    assert_eq!(record_floods(&store, vec![flood], vec![flood], true, 10), expected);
+    assert_eq!(record_floods(&store, vec![flood], vec![(flood, false)], true, 10), expected);
     record_hosts(&store, 0..1, 20);
     store.remove_events_before(get_time(20)).unwrap();
     assert_eq!(read_events(&store, 0)[0].change, start);

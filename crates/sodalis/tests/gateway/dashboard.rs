@@ -8,7 +8,8 @@ use sodalis_generator::FlowRecord;
 use sodalis_sketch::{Activity, Findings, Flood, Role, Vector};
 
 use crate::blocklist::wait_for_value;
-use crate::flood_accuracy::create_ordinary_record;
+use crate::flood_accuracy::{create_ordinary_record, run_interrupted_flood};
+use crate::missed_changes::miss_flood;
 use crate::own_floods::{create_shared_flood, run_until_flooded, wait_for_flood_events};
 use crate::own_sources::create_own_scanners;
 use crate::requirements::{find_program, require_or_skip};
@@ -238,16 +239,33 @@ fn routine_changes_displace_no_flood_and_further_ones_can_be_shown() {
 #[test]
 fn stop_keeps_the_own_reports_of_its_last_epochs() {
     run_with_restart("countOwnReports", "", |gateway| {
-        // With over 10,000 rows, the next epoch's are not stored at once.
-        for sources in [0..21_000, 21_000..21_500] {
-            let records = Vec::from_iter(sources.flat_map(create_probes));
-            gateway.detect_in_records(&[&records]);
-            gateway.publish_sources(create_scanners(21_600));
-        }
-        wait_for_value(&gateway, serde_json::json!([21_600, 100, 500]));
+        report_many_sources(&gateway);
         gateway.prepare_exit().unwrap();
         gateway.restart_gateway("")
     });
+}
+
+#[test]
+#[should_panic(expected = "own reports are lost")]
+fn crash_keeps_the_own_reports_of_its_last_epochs() {
+    let gateway = TestGateway::start_gateway("");
+    report_many_sources(&gateway);
+    let gateway = gateway.restart_gateway("");
+    let value = wait_until("the value has the list", || {
+        let value = gateway.fetch_json("/v1/status")["blocklist_value"].take();
+        (value["entry_count"] == 21_600).then_some(value)
+    });
+    assert_eq!(value["unreported_count"], 100, "own reports are lost");
+}
+
+/// Reports all but 100 listed sources. With over 10,000 rows, the second epoch's are not stored at once.
+fn report_many_sources(gateway: &TestGateway) {
+    for (sources, expected) in [(0..21_000, [600, 0]), (21_000..21_500, [100, 500])] {
+        let records = Vec::from_iter(sources.flat_map(create_probes));
+        gateway.detect_in_records(&[&records]);
+        gateway.publish_sources(create_scanners(21_600));
+        wait_for_value(gateway, serde_json::json!([21_600, expected[0], expected[1]]));
+    }
 }
 
 /// Returns enough probes of unused space for a report of the scanner at `index` of `create_scanners`.
@@ -299,4 +317,14 @@ fn invalid_trend_key_shows_the_error_of_the_api() {
 #[test]
 fn signing_out_empties_the_header() {
     run_scenario("signOut", "", publish_three_epochs);
+}
+
+#[test]
+fn changes_during_a_stop_have_their_own_times() {
+    run_with_restart("dateMissedChanges", "", |gateway| miss_flood(gateway, ""));
+}
+
+#[test]
+fn flood_whose_records_stop_is_not_shown_as_ended() {
+    run_scenario("showStoppedRecords", "", |gateway| run_interrupted_flood(gateway, |_| false));
 }

@@ -302,6 +302,7 @@ fn events_are_filtered_by_type_and_time_and_summarized_in_the_timeline() {
     let expected = [("07:50", 0, 0), ("08:00", 300, 0), ("08:10", 0, 300)]
         .map(|(time, listed, removed)| json!([format!("2027-01-15T{time}:00Z"), listed, removed]));
     assert_eq!(Vec::from_iter(counts), expected);
-    let period = json!({ "is_own": false, "vector": "ntp", "start": floods[0]["time"], "end": floods[1]["time"] });
+    let [start, end] = [0, 1].map(|it| floods[it].get("occurred").unwrap_or(&floods[it]["time"]));
+    let period = json!({ "is_own": false, "vector": "ntp", "start": start, "end": end });
     assert_eq!(timeline["floods"], json!([period]));
 }

@@ -113,14 +113,18 @@ fn run_epoch(gateway: &TestGateway, floods: &[SentFlood], index: u64) -> Option<
     rate
 }
 
-/// At most `concurrent_count` of `floods` run at once. The gateway restarts before `restart_index`.
-fn check_outputs(floods: &[SentFlood], concurrent_count: u64, restart_index: Option<u64>) {
-    let [chat, alertmanager] = [(); 2].map(|()| RecordingServer::start_server());
-    let settings = format!(
+fn format_receivers(chat: &RecordingServer, alertmanager: &RecordingServer) -> String {
+    format!(
         "[[webhooks]]\nurl = '{}/'\ntemplate = '\"{{{{ text }}}}\"'\n\
          [[webhooks]]\nformat = 'alertmanager'\nurl = '{}'",
         chat.server.url, alertmanager.server.url
-    );
+    )
+}
+
+/// At most `concurrent_count` of `floods` run at once. The gateway restarts before `restart_index`.
+fn check_outputs(floods: &[SentFlood], concurrent_count: u64, restart_index: Option<u64>) {
+    let [chat, alertmanager] = [(); 2].map(|()| RecordingServer::start_server());
+    let settings = format_receivers(&chat, &alertmanager);
     let mut gateway = TestGateway::start_gateway(&settings);
     gateway.wait_for_receivers();
     (0..FIRST_FLOOD_INDEX).for_each(|_| assert_eq!(run_epoch(&gateway, &[], 0), None));
@@ -163,6 +167,7 @@ fn check_outputs(floods: &[SentFlood], concurrent_count: u64, restart_index: Opt
         assert_rates([&event["peak_packets_per_second"], &event["peak_bits_per_second"]], 1);
         if event["type"] == "own_flood_ended" {
             assert_eq!(event["last_seen"], get_time(end), "{event}");
+            assert_eq!(event.get("flows_stopped"), None, "{event}");
             let destination = event["destination"].as_str().unwrap();
             let sentence = format!("{destination} has ended after {} s.", 10 * (end - start));
             wait_until(&format!("the chat has {sentence:?}"), || {
@@ -208,4 +213,81 @@ fn flood_in_one_export_is_reported_as_sent() {
 fn late_export_of_an_earlier_flood_is_reported_as_sent() {
     let flood = SentFlood { is_single_export: true, ..SentFlood::new([1, 1], 0..6) };
     check_outputs(&[flood, SentFlood::new([2, 1], 3..5)], 2, None);
+}
+
+#[test]
+fn flood_that_spans_a_restart_is_reported_as_sent() {
+    check_outputs(&[SentFlood::new([1, 1], 0..6)], 1, Some(3));
+}
+
+#[test]
+fn absence_of_floods_is_unknown_until_that_of_an_earlier_process_has_ended() {
+    let gateway = TestGateway::start_gateway("");
+    run_epoch(&gateway, &[SentFlood::new([1, 1], 0..1)], 0);
+    wait_for_flood_events(&gateway, 1);
+    let gateway = gateway.restart_gateway("");
+    for index in 0..=FLOOD_WINDOW_EPOCH_COUNT + 2 {
+        run_epoch(&gateway, &[], index);
+        let is_known = || gateway.fetch_json("/v1/status")["own_floods"]["is_known"] == true;
+        match index == FLOOD_WINDOW_EPOCH_COUNT + 2 {
+            true => wait_until("the status has the epoch", || is_known().then_some(())),
+            false => assert!(!is_known(), "index={index}"),
+        }
+    }
+}
+
+/// Runs a flood of 20 s from one of two exporters, and the epochs until its end. After the flood, that
+/// exporter has a record in each epoch whose index `has_records` accepts.
+pub fn run_interrupted_flood(gateway: &TestGateway, has_records: fn(u64) -> bool) {
+    let (flood, ordinary) = ([create_flood_record([1, 1], 1)], [create_ordinary_record()]);
+    for _ in 0..2 {
+        gateway.detect_in_records(&[&ordinary, &flood]);
+        gateway.publish_sources(Vec::new());
+    }
+    wait_for_flood_events(gateway, 1);
+    for index in 1..=FLOOD_WINDOW_EPOCH_COUNT + 1 {
+        gateway.detect_in_records(&[&ordinary, &ordinary[..usize::from(has_records(index))]]);
+        gateway.publish_sources(Vec::new());
+    }
+}
+
+#[test]
+fn end_of_a_flood_says_whether_its_exporter_has_stopped() {
+    let cases: [(fn(_) -> _, _); 4] = [
+        (|_| false, true),
+        (|index| index < 3, true),
+        (|index| index == FLOOD_WINDOW_EPOCH_COUNT, false),
+        (|_| true, false),
+    ];
+    for (has_records, expected) in cases {
+        let [chat, alertmanager] = [(); 2].map(|()| RecordingServer::start_server());
+        let gateway = TestGateway::start_gateway(&format_receivers(&chat, &alertmanager));
+        gateway.wait_for_receivers();
+        run_interrupted_flood(&gateway, has_records);
+        let end = wait_for_flood_events(&gateway, 2).remove(1);
+        assert_eq!(end["flows_stopped"] == true, expected, "{end}");
+        let text = wait_until("the chat has the end", || {
+            Some(json!(chat.wait_for_bodies(1)).to_string()).filter(|it| it.contains("Its peak"))
+        });
+        assert_eq!(text.contains("Flow records stopped after 20 s"), expected, "{text}");
+        assert_eq!(text.contains("has ended after 20 s"), !expected, "{text}");
+        let alert = wait_until("the alert is resolved", || {
+            let alerts = alertmanager.wait_for_bodies(1).into_iter().map(|it| it[0].clone());
+            alerts.into_iter().find(|alert| alert.get("endsAt").is_some())
+        });
+        assert_eq!(alert.to_string().contains("Flow records have stopped"), expected, "{alert}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the end was not observed")]
+fn flood_that_ends_during_a_stop_is_marked() {
+    let gateway = TestGateway::start_gateway("");
+    run_epoch(&gateway, &[SentFlood::new([1, 1], 0..1)], 0);
+    wait_for_flood_events(&gateway, 1);
+    gateway.append_failed_epochs(12);
+    let gateway = gateway.restart_gateway("");
+    (0..=FLOOD_WINDOW_EPOCH_COUNT + 2).for_each(|index| _ = run_epoch(&gateway, &[], index));
+    let end = wait_for_flood_events(&gateway, 2).remove(1);
+    assert_eq!(end["flows_stopped"], true, "the end was not observed");
 }

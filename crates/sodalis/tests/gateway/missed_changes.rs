@@ -7,6 +7,7 @@ use sodalis_sketch::{Findings, Source, Vector};
 
 use crate::events::{fetch_events, wait_for_events};
 use crate::outputs::wait_for_file;
+use crate::own_floods::create_shared_flood;
 use crate::support::*;
 
 const LISTING: &str = "source_listed 11.0.0.1/32";
@@ -123,5 +124,33 @@ fn source_that_expires_during_a_partition_is_not_listed_again() {
     wait_for_events(
         &gateway,
         &[LISTING, EXPIRY, missed[0], missed[1], "source_listed 11.0.2.1/32"],
+    );
+}
+
+/// Stops `gateway` for 12 epochs. The second and the third have a scanner and a shared flood.
+pub fn miss_flood(gateway: TestGateway, settings: &str) -> TestGateway {
+    let epoch = gateway.publish_sources(Vec::new());
+    let gateway = gateway.restart_after_change(settings, Groups::Ahead(epoch + 13), |_| {});
+    gateway.set_time(epoch + 12, 1);
+    let mut results = vec![Findings::default(); 12];
+    results[1..3]
+        .fill(Findings { sources: create_scanners(1), ..create_shared_flood(Vector::Ntp) });
+    gateway.append_at_once(&results);
+    gateway
+}
+
+#[test]
+fn missed_changes_state_when_they_occurred() {
+    let settings = "blocklist.expiry_seconds = 60";
+    let gateway = miss_flood(TestGateway::start_gateway(settings), settings);
+    let events =
+        wait_for_events(&gateway, &["flood_started ntp", LISTING, "flood_ended ntp", EXPIRY]);
+    let expected =
+        ["00:30", "00:30", "01:00", "01:40"].map(|it| json!(format!("2027-01-15T08:{it}Z")));
+    assert_eq!(Vec::from_iter(events.iter().map(|it| it["occurred"].clone())), expected);
+    // A consumer that polls with the time of its last request must get them.
+    assert!(
+        events.iter().all(|it| it["time"].as_str() > Some("2027-01-15T08:02:00Z")),
+        "{events:?}"
     );
 }

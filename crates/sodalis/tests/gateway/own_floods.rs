@@ -26,7 +26,8 @@ pub fn run_until_flooded(
         let record = FlowRecord::new_udp([11, 0, 0, 1].into(), destination, 123, 50_000);
         FlowRecord { packets: 2000, packet_bytes: 468, ..record }
     };
-    let records = Vec::from_iter((0..destination_count).map(create_record));
+    let ordinary = FlowRecord::new_udp([12, 0, 0, 1].into(), [198, 18, 100, 1].into(), 443, 50_000);
+    let records = Vec::from_iter((0..destination_count).map(create_record).chain([ordinary]));
     wait_until(&format!("the member has {destination_count} floods"), || {
         (gateway.fetch_json("/v1/status")["own_floods"]["count"] == destination_count)
             .then_some(())

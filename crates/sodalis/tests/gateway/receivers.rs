@@ -270,3 +270,29 @@ fn firing_alert_is_repeated_between_epochs() {
     assert_eq!(alert["labels"]["alertname"], "SodalisMemberFlooded");
     assert_eq!(alert.get("endsAt"), None);
 }
+
+#[test]
+fn template_that_uses_compacted_is_told_of_a_loss_without_later_events() {
+    let [consumer, chat] = [(); 2].map(|()| RecordingServer::start_server());
+    let format_webhook = |server: &RecordingServer, template| {
+        let url = &server.server.url;
+        format!(
+            "[[webhooks]]\nurl = '{url}/'\ntypes = ['source_listed']\ntemplate = '{template}'\n"
+        )
+    };
+    let settings = format_webhook(&consumer, "[{{ compacted }}, {{ events | length }}]")
+        + &format_webhook(&chat, "{{ events | length }}");
+    let gateway = TestGateway::start_gateway(&settings);
+    gateway.wait_for_receivers();
+    gateway.publish_sources(create_scanners(1));
+    consumer.wait_for_bodies(1);
+    chat.wait_for_bodies(1);
+    gateway.append_failed_epochs(70);
+    gateway.publish_sources(Vec::new());
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |directory| {
+        std::fs::remove_file(directory.join("events-v1.redb")).unwrap();
+    });
+    assert_eq!(consumer.wait_for_bodies(2)[1], json!([true, 0]));
+    gateway.publish_sources(create_scanners(1));
+    assert_eq!(chat.wait_for_bodies(2), [1, 1]);
+}

@@ -22,6 +22,7 @@ use super::sentences::{describe_flood, format_rates, join_sentences};
 use crate::clock::convert_to_timestamp;
 use crate::views::OwnFloodSummary;
 
+const FLOOD_ALERT_NAME: &str = "SodalisMemberFlooded";
 const API_PATH: &str = "/api/v2/alerts";
 /// The alerts are posted after every epoch, and after this long without one.
 const MAX_POST_INTERVAL: Duration = Duration::from_secs(30);
@@ -67,6 +68,12 @@ impl Alertmanager {
             let end_time = json!(convert_to_timestamp(context.gateway.host.get_unix_millis()));
             for resolved in posted.iter_mut().filter(|alert| alert.get("endsAt").is_none()) {
                 resolved["endsAt"] = end_time.clone();
+                if resolved["labels"]["alertname"] == FLOOD_ALERT_NAME
+                    && context.own_floods.summarize_floods().flows_stopped
+                {
+                    resolved["annotations"]["summary"] =
+                        json!("Flow records have stopped, so the flood may continue");
+                }
             }
             posted.extend(firing.iter().cloned());
             let (endpoint, body) = (self.endpoint.clone(), json!(posted).to_string());
@@ -139,7 +146,7 @@ enum AlertKind {
 impl AlertKind {
     fn create_alert(self, context: &ReceiverContext, annotations: Value) -> Value {
         let (name, severity) = match self {
-            Self::MemberFlooded => ("SodalisMemberFlooded", "critical"),
+            Self::MemberFlooded => (FLOOD_ALERT_NAME, "critical"),
             Self::OwnPrefixListed => ("SodalisOwnPrefixListed", "warning"),
         };
         json!({

@@ -1,7 +1,7 @@
 //! Events as sentences for people. They contain no text from a database or a peer, so none can
 //! mention a user or add a link in a chat.
 
-use sodalis_history::{Change, OwnFlood, RemovalReason};
+use sodalis_history::{Change, Event, OwnFlood, RemovalReason};
 
 /// With this many sentences, a message stays below Discord's limit of 2,000 characters.
 const MAX_SENTENCE_COUNT: usize = 8;
@@ -13,10 +13,22 @@ pub fn join_sentences(sentences: impl Iterator<Item = String>, count: usize) -> 
     Vec::from_iter(sentences.take(MAX_SENTENCE_COUNT).chain(omitted)).join("\n")
 }
 
-pub fn describe_change(change: &Change) -> String {
+pub fn describe_event(Event { occurred, change, .. }: &Event) -> String {
+    let time = occurred.map(|time| time.strftime("At %F %T UTC: ").to_string());
+    time.unwrap_or_default() + &describe_change(change)
+}
+
+fn describe_change(change: &Change) -> String {
     match change {
         Change::OwnFloodStarted(flood) => describe_flood(flood),
-        Change::OwnFloodEnded(flood) => format!(
+        Change::OwnFloodEnded { flood, flows_stopped: true } => format!(
+            "Flow records stopped after {} s of the {} flood of {}, so it may continue. Its peak was {}.",
+            flood.last_seen.duration_since(flood.first_seen).as_secs(),
+            flood.vector,
+            flood.destination,
+            format_rates(flood.peak_packets_per_second, flood.peak_bits_per_second)
+        ),
+        Change::OwnFloodEnded { flood, flows_stopped: false } => format!(
             "The {} flood of {} has ended after {} s. Its peak was {}.",
             flood.vector,
             flood.destination,

@@ -9,7 +9,7 @@ use serde_json::json;
 use sodalis_history::{Event, EventType};
 
 use super::message::EventMessage;
-use super::sentences::{describe_change, join_sentences};
+use super::sentences::{describe_event, join_sentences};
 use crate::views::EventHeader;
 
 const TEMPLATE_NAME: &str = "template";
@@ -18,7 +18,10 @@ const VARIABLES: [&str; 4] = ["member", "text", "events", "compacted"];
 const MAX_INSTRUCTION_COUNT: u64 = 10_000_000;
 const MAX_BODY_BYTES: usize = 16 << 20;
 
-pub struct BodyTemplate(Box<Environment<'static>>);
+pub struct BodyTemplate {
+    environment: Box<Environment<'static>>,
+    uses_compacted: bool,
+}
 
 impl BodyTemplate {
     /// Also renders an event of each of `types`, so that a mistake shows before the first flood.
@@ -27,14 +30,16 @@ impl BodyTemplate {
         environment.set_formatter(write_escaped);
         environment.set_fuel(Some(MAX_INSTRUCTION_COUNT));
         environment.add_template_owned(TEMPLATE_NAME, source.to_owned())?;
-        for name in environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false) {
+        let names = environment.get_template(TEMPLATE_NAME)?.undeclared_variables(false);
+        let uses_compacted = names.contains("compacted");
+        for name in names {
             ensure!(
                 VARIABLES.contains(&&*name) || environment.globals().any(|it| it.0 == name),
                 "template uses the variable {name}, expected one of {}",
                 VARIABLES.join(", ")
             );
         }
-        let template = Self(Box::new(environment));
+        let template = Self { environment: Box::new(environment), uses_compacted };
         let all_events = Vec::from_iter(types.iter().map(|&it| create_sample_event(it)));
         for events in all_events.chunks(1).chain([&[&all_events[..]; 2].concat()[..]]) {
             let message =
@@ -63,19 +68,25 @@ impl BodyTemplate {
                     }
                 }
             }
-            self.render_body(&valid)
+            match self.render_body(&valid) {
+                Err(error) if valid.events.is_empty() => {
+                    report_omission(format!("the notice of lost events was skipped: {error:#}"));
+                    Ok(None)
+                }
+                body => body,
+            }
         })
     }
 
-    /// Returns `None` if there is nothing to send: no event, or a blank body.
+    /// Returns `None` if there is nothing to send: no event and no gap that the template can state, or a blank body.
     pub fn render_body(&self, message: &EventMessage) -> anyhow::Result<Option<String>> {
         let EventMessage { member, has_gap, events } = message;
-        if events.is_empty() {
+        if events.is_empty() && !(*has_gap && self.uses_compacted) {
             return Ok(None);
         }
         let events: Vec<Event> =
             events.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?;
-        let sentences = events.iter().map(|event| describe_change(&event.change));
+        let sentences = events.iter().map(describe_event);
         let variables = context! {
             member => member.to_string(),
             text => join_sentences(sentences, events.len()),
@@ -83,7 +94,7 @@ impl BodyTemplate {
             compacted => *has_gap,
         };
         let mut output = Vec::new().limit(MAX_BODY_BYTES).writer();
-        let template = self.0.get_template(TEMPLATE_NAME)?;
+        let template = self.environment.get_template(TEMPLATE_NAME)?;
         template.render_captured_to(variables, &mut output).map_err(describe_error)?;
         let body = String::from_utf8(output.into_inner().into_inner())?;
         if body.trim().is_empty() {
