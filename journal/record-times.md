@@ -35,5 +35,5 @@ which failed when two exporters cut a connection differently.
 
 A gap between a connection's records shows that one may be missing. Before, every connection that spanned any loss of the member
 was discarded, which showed a prober those losses. The price of the new rule is that a session of under 130 s whose middle records
-are really lost counts after 90 s. Sixteen of them at each of three members are needed for a listing. Never counting a connection
+are lost counts after 90 s, unless the loss is a [public fault](bugs/fault-lists-ssh-sessions.md). Sixteen of them at each of three members are needed for a listing. Never counting a connection
 with a gap was rejected, because an attacker that pauses for longer than the inactive timeout would be exempt.

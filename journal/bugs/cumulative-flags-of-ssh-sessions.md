@@ -6,7 +6,6 @@
 - **Fix:** A record with SYN joins the connection with its ports, unless that has ended. Long connections stay in a cache for that purpose. The decoder also clears SYN in the increase of a total
   with data, which covers a restart and a session that outlives the cache.
 - **Cost:** The cache takes up to an eighth of the hosts' secret limit in addition.
-- **Still open:** The last delta with cumulative flags looks like a whole connection if the gateway lacks all earlier records. Discarding whole records after a loss would hide all brute force
-  from a member with recurring losses. `sessions_with_cumulative_flags_are_no_brute_force_after_a_restart` is expected to fail.
+- **Later:** The last delta with cumulative flags also looked like a whole connection [after a restart](restart-lists-ssh-sessions.md).
 - **Test:** `split_connections_have_the_verdict_of_whole_ones`, `long_sessions_are_no_brute_force_across_epochs` and `scan_of_login_ports_evicts_no_long_session` in `sodalis-detect/tests/detection/split_connections.rs`,
   `rest_of_a_long_connection_has_no_syn` in `sodalis-flow/tests/decoding/normalization.rs`, and `reproductions/clients/cumulative-flags-list-long-ssh-sessions.py`.

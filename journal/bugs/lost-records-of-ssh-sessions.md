@@ -7,5 +7,5 @@
   it do not count. In a feed without a stated interval, the rest of an unknown connection is no sample for 90 s. Late counts lengthen connections, credit clients and put known targets in use.
 - **Cost:** Brute force that is cut into several records is missed across a loss, and the epoch is marked. A connection in one record counts under any loss. `missing_template` is no such
   loss after a collector's first 90 s, because a forged datagram could hide brute force with it, and no vote for `incomplete_reports` would show that.
-- **Still open:** Records that are lost for good cannot show that a host is a client or that a target is in use. To assume that they would have shown it hides every scan during a loss. Two tests in `lost_records.rs` are expected to fail. See also [cumulative flags](cumulative-flags-of-ssh-sessions.md).
+- **Later:** That rule showed a prober the losses, so release 0.4.0 [removed it](../record-times.md#brute-force). It now applies to [public faults](fault-lists-ssh-sessions.md) only. See also [cumulative flags](cumulative-flags-of-ssh-sessions.md).
 - **Test:** `sodalis-detect/tests/detection/lost_records.rs`, `sodalis-collector/tests/collection/logins.rs`, and `reproductions/core/link-outage-lists-long-ssh-sessions.py`.

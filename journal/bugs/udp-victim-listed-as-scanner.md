@@ -6,6 +6,6 @@
 - **Fix:** `is_server_port` is the union of the flood rules' lists.
 - **Failed attempt:** Ignoring all UDP from a port below 32768 to an unknown port would cover servers on any port. But the rule recognizes replies to random ports
   by those very packets, so the few that hit service ports then listed 3 of 40 modelled victims.
-- **Same records:** A victim on an unknown port, whose attacker forges one source port, leaves the records of a UDP scanner with a fixed source port, such as masscan.
+- **Later:** Most victims on [unknown ports](udp-victim-on-unknown-port.md) are spared too.
 - **Cost:** A UDP scanner that sends from one of these ports is missed.
 - **Test:** `udp_backscatter_is_no_scan`.

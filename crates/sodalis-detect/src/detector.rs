@@ -146,6 +146,20 @@ impl Detector {
         self.ipv6.used_space.record_restart();
     }
 
+    /// States that a fault has removed records of the open epoch. The other records of a session would look like
+    /// a short connection. The votes show the call, so it must depend only on what the results show anyway.
+    pub fn record_fault(&mut self) {
+        self.ipv4.used_space.record_fault();
+        self.ipv6.used_space.record_fault();
+    }
+
+    /// States that the ledger has the entry of `epoch`. The votes for slow scanners that it lacks are repeated in
+    /// `repeat_epoch`. Call it for each entry, in epoch order.
+    pub fn record_outcome(&mut self, epoch: Epoch, repeat_epoch: Option<Epoch>) {
+        self.ipv4.slow_scans.record_outcome(epoch, repeat_epoch);
+        self.ipv6.slow_scans.record_outcome(epoch, repeat_epoch);
+    }
+
     /// Replaces the random key of the noise on the flood thresholds, to make a test reproducible.
     pub fn set_noise_key(&mut self, key: [u8; 32]) {
         self.ipv4.noise_key = NoiseKey::from_bytes(key);
@@ -237,7 +251,7 @@ impl Detector {
             + ipv6.close_epoch(epoch, floods.ipv6.spoofed.clone(), rules, &mut output);
         output.add_probe_activity();
         self.lasting_votes.extend_report(&mut output.report, epoch, &ipv4.noise_key, rules);
-        // These votes are never repeated, because that would expose them in other epochs than their turn.
+        // These votes have no lifetime, because that would expose them in more than one published result.
         ipv4.add_slow_votes(epoch, rules, &mut output);
         ipv6.add_slow_votes(epoch, rules, &mut output);
 

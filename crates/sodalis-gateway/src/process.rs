@@ -38,6 +38,10 @@ impl ReportSource for Intake {
     async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
         Intake::close_epoch(self, epoch).await
     }
+
+    fn record_outcome(&self, epoch: Epoch, is_published: bool) {
+        Intake::record_outcome(self, epoch, is_published);
+    }
 }
 
 /// Returns a runtime whose threads preempt others when they wake, so that load moves an upload less.

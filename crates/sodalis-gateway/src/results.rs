@@ -14,7 +14,7 @@ use sodalis_protocol::{Digest, Epoch, Name};
 use sodalis_sketch::{Findings, FindingsError};
 use tokio::time::{sleep, timeout};
 
-use super::Gateway;
+use super::{Gateway, ReportSource};
 
 const MAX_LATENCY_COUNT: usize = 8640;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -98,7 +98,7 @@ impl EntryCursor {
 
 impl Gateway {
     /// Records the latency and status of every new result, whether or not a client reads it.
-    pub(super) async fn observe_results(&self) -> Infallible {
+    pub(super) async fn observe_results(&self, source: &dyn ReportSource) -> Infallible {
         let mut cursor = EntryCursor::new(&self.ledger, self.ledger.get_head().next_epoch);
         loop {
             if let Some(newest) = self.ledger.get_head().next_epoch.get_previous() {
@@ -109,6 +109,7 @@ impl Gateway {
             let entry = cursor.wait_for_next().await;
             self.metrics.count_result(entry.outcome.get_status());
             self.adapt_late_slot(&entry);
+            source.record_outcome(entry.epoch, entry.outcome.get_status() == Status::Published);
             if let Err(error) = self.load_summary(&entry).await {
                 tracing::warn!("{error}");
             }

@@ -13,6 +13,9 @@ pub trait ReportSource: Send + Sync + 'static {
     /// Returns the votes of exactly the records of `epoch` and its window, however long that takes.
     /// Called after the close of `epoch`, one call at a time. A gateway that is behind skips epochs.
     async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch;
+
+    /// Called for each new entry of the ledger, in epoch order.
+    fn record_outcome(&self, _epoch: Epoch, _is_published: bool) {}
 }
 
 /// The `[submission]` table.

@@ -119,6 +119,8 @@ struct Shared {
     last_fault_epoch: Mutex<Epoch>,
     /// The last closed epoch of which a full socket or queue has removed records.
     last_overflow: Mutex<Option<(Epoch, Loss)>>,
+    /// The ledger's epochs that the detector has yet to be told of, and whether each has a published result.
+    outcomes: Mutex<Vec<(Epoch, bool)>>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
     /// The last epoch in which this process or a collector's link stood still for
@@ -183,6 +185,7 @@ impl Intake {
             open_epoch: Mutex::new(open_epoch),
             last_fault_epoch: Mutex::default(),
             last_overflow: Mutex::default(),
+            outcomes: Mutex::default(),
             queue_losses: Mutex::default(),
             last_outage_epoch: Mutex::default(),
             embedded_watermarks: Mutex::default(),
@@ -214,7 +217,8 @@ impl Intake {
         let mut losses = shared.wait_for_collectors(epoch).await;
         let (mut merger, job_shared) = (shared.lock_merger().await, shared.clone());
         let is_whole = shared.has_all_records(epoch, &losses);
-        let close = move || job_shared.close_detector(&mut merger, epoch, is_whole);
+        let is_partial = losses.iter().any(|loss| loss.cause.get_gap() == Some(Gap::Epoch));
+        let close = move || job_shared.close_detector(&mut merger, epoch, is_whole, is_partial);
         let output = shared.host.run_compute(close).await;
         let first_unreported = std::mem::replace(&mut *shared.open_epoch.lock(), epoch + 1);
         let usable_epochs = shared.get_usable_epochs();
@@ -243,6 +247,11 @@ impl Intake {
             tracing::warn!(epoch = epoch.0, "{warning}");
         }
         ClosedEpoch { report, losses }
+    }
+
+    /// States that the ledger has the entry of `epoch`. Call it for each entry, in epoch order.
+    pub fn record_outcome(&self, epoch: Epoch, is_published: bool) {
+        self.shared.outcomes.lock().push((epoch, is_published));
     }
 
     /// Yields each report, from its close until shortly before the next one.

@@ -26,10 +26,14 @@ impl Shared {
         merger: &mut Merger,
         epoch: Epoch,
         is_whole: bool,
+        is_partial: bool,
     ) -> Option<EpochReport> {
         let batches = self.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
         merger.add_batches(batches);
-        merger.close_epoch(epoch, is_whole)
+        for (entry_epoch, is_published) in std::mem::take(&mut *self.outcomes.lock()) {
+            merger.record_outcome(entry_epoch, is_published);
+        }
+        merger.close_epoch(epoch, is_whole, is_partial)
     }
 
     /// Feeds the open epoch's batches to the detector as they arrive, so that little work is left

@@ -115,6 +115,12 @@ impl Merger {
         }
     }
 
+    pub fn record_outcome(&mut self, epoch: Epoch, is_published: bool) {
+        let history = self.consortium.borrow().clone();
+        let repeat_epoch = history.get_configuration(epoch).find_slow_repeat_epoch(epoch);
+        self.detector.record_outcome(epoch, repeat_epoch.filter(|_| !is_published));
+    }
+
     pub fn prepare_close(&mut self, step: &Preparation) {
         self.apply_settings();
         (step.run_step)(&mut self.detector, self.open_epoch);
@@ -134,8 +140,13 @@ impl Merger {
 
     /// Closes `epoch`. Returns `None` if it precedes the open epoch,
     /// because the gateway started after it or the clock has stepped back. Only an epoch that
-    /// `is_whole` enters the baselines.
-    pub fn close_epoch(&mut self, epoch: Epoch, is_whole: bool) -> Option<EpochReport> {
+    /// `is_whole` enters the baselines. `is_partial` is its public mark for a collector's fault.
+    pub fn close_epoch(
+        &mut self,
+        epoch: Epoch,
+        is_whole: bool,
+        is_partial: bool,
+    ) -> Option<EpochReport> {
         if epoch < self.open_epoch {
             if std::mem::replace(&mut self.open_epoch, epoch + 1) != epoch + 1 {
                 self.detector.interrupt_epoch(epoch);
@@ -147,6 +158,9 @@ impl Merger {
         if !is_whole {
             self.detector.exclude_from_baselines();
         }
+        if is_partial {
+            self.detector.record_fault();
+        }
         self.open_epoch = epoch + 1;
         let mut output = self.detector.close_epoch(epoch);
         output.evidence.feeds = std::mem::take(&mut self.feeds);
@@ -155,7 +169,8 @@ impl Merger {
 
     fn skip_to_epoch(&mut self, epoch: Epoch) {
         if epoch > self.open_epoch {
-            // Its collectors have not confirmed it.
+            // Its collectors have not confirmed it, and the member is absent from its result.
+            self.detector.record_fault();
             self.detector.interrupt_epoch(self.open_epoch);
             self.open_epoch = epoch;
             self.detector.skip_to_epoch(epoch);

@@ -6,6 +6,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::release::REPEATED_SLOW_VOTES_LEVEL;
 use crate::{Configuration, Epoch, Name};
 
 /// The records that a member knows it lacks after a fault. A greater value includes the lesser.
@@ -39,6 +40,12 @@ impl Configuration {
     /// Returns the epochs between two votes on a slow scanner, or 0 if that rule is off.
     pub fn count_slow_scan_epochs(&self) -> u32 {
         self.detection.slow_scan_window_seconds.div_ceil(self.timing.epoch_seconds as u32)
+    }
+
+    /// Returns the epoch in which members repeat their votes for slow scanners, if `epoch` has no published result.
+    pub fn find_slow_repeat_epoch(&self, epoch: Epoch) -> Option<Epoch> {
+        (self.feature_level >= REPEATED_SLOW_VOTES_LEVEL)
+            .then(|| epoch + self.timing.get_window_length())
     }
 
     /// Returns whether its votes depend on records that a member did not keep under `earlier`.

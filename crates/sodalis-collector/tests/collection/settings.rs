@@ -131,3 +131,37 @@ async fn own_rule_that_needs_discarded_records_is_a_window_gap() {
         }
     }
 }
+
+/// Returns the epochs of a slow scanner's votes, if the epoch of its first one has no published result.
+async fn list_slow_votes(feature_level: u32) -> Vec<u64> {
+    const SLOW_EPOCH_COUNT: u64 = 40;
+    let mut gateway = TestGateway::start_gateway();
+    let keys = TestConsortium::with_changes(5, |it| {
+        (it.feature_level, it.timing.epoch_seconds) = (feature_level, EPOCH_SECONDS);
+        it.detection.scan_window_seconds = EPOCH_SECONDS as u32;
+        it.detection.slow_scan_window_seconds = (SLOW_EPOCH_COUNT * EPOCH_SECONDS) as u32;
+    });
+    gateway.consortium.send_replace(keys.consortium);
+    gateway.restart_gateway();
+    let mut indexes = Vec::new();
+    for index in 0..3 * SLOW_EPOCH_COUNT {
+        let epoch = FIRST_EPOCH + index;
+        // At least five of these precede one turn.
+        if index < 9 {
+            let destination =
+                format!("{}{}", UNUSED_ADDRESS.trim_end_matches(char::is_numeric), index + 1);
+            gateway.intake.push_counts(epoch, count_syns("45.1.2.3", &destination, 1, 2));
+        }
+        let has_vote = !run_epoch(&gateway, epoch, &[]).await.is_empty();
+        indexes.extend(has_vote.then_some(index));
+        gateway.intake.record_outcome(epoch, !has_vote || indexes.len() > 1);
+    }
+    indexes
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_votes_of_an_unpublished_epoch_are_repeated_from_feature_level_2_on() {
+    let indexes = list_slow_votes(1).await;
+    assert_eq!(indexes.len(), 1);
+    assert_eq!(list_slow_votes(2).await, [indexes[0], indexes[0] + 16]);
+}

@@ -216,6 +216,13 @@ pub fn is_server_port(protocol: u8, port: u16) -> bool {
         }
 }
 
+/// Returns whether a UDP probe from `source_port` to `port` may be the reply of a server on an unknown port. If a
+/// spoofed flood of that server has one source port, the replies look like a scan of that port.
+#[inline]
+pub fn may_be_udp_reply(source_port: u16, port: u16) -> bool {
+    source_port < FIRST_EPHEMERAL_PORT && !is_service_port(UDP, port) && !is_reflection_port(port)
+}
+
 /// Returns whether a client would choose `port` for its service, and not at random.
 #[inline]
 pub fn is_service_port(protocol: u8, port: u16) -> bool {

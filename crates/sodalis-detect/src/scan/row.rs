@@ -5,7 +5,7 @@ use sodalis_flow::protocol::{TCP, UDP};
 use sodalis_sketch::{FlagSet, Service};
 
 use crate::address::AddressFamily;
-use crate::count::classify::get_service;
+use crate::count::classify::{get_service, may_be_udp_reply};
 use crate::count::counter::{CODED_PROTOCOLS, FamilyObservation, TCP_CODE};
 
 /// Counts are fixed-point numbers with this denominator. Saved windows hold them.
@@ -36,8 +36,8 @@ pub struct Row<F: AddressFamily> {
     pub port: u16,
     /// The observation's protocol code, [`HAS_SEVERAL_PACKETS`] and the count of folded targets.
     flags: u8,
-    /// Saved windows have this byte.
-    padding: u8,
+    /// 0 if all its probes meet [`may_be_udp_reply`]. Only probes of unused space can.
+    request_marker: u8,
 }
 
 impl<F: AddressFamily> Row<F> {
@@ -50,14 +50,26 @@ impl<F: AddressFamily> Row<F> {
             && probe.get_duration_millis() == Some(0);
         let flags = (probe.protocol_code & PROTOCOL_CODE_MASK)
             | (u8::from(probe.sampled_packets > 1 && !is_scaled_sample) * HAS_SEVERAL_PACKETS);
-        Self { flags, ..Self::from_syn(probe.host, probe.destination, probe.port, packets) }
+        let row =
+            Self { flags, ..Self::from_syn(probe.host, probe.destination, probe.port, packets) };
+        let may_be_reply =
+            row.get_protocol() == UDP && may_be_udp_reply(probe.source_port, probe.port);
+        Self { request_marker: u8::from(!may_be_reply), ..row }
     }
 
     /// Returns the row of one TCP probe that stands for `packets`.
     #[inline(always)]
     pub fn from_syn(host: F::Host, destination: F::Address, port: u16, packets: u32) -> Self {
         let (count, flags) = (COUNT_SCALE as u32, TCP_CODE);
-        Self { host, destination, count, estimated_packets: packets, port, flags, padding: 1 }
+        Self {
+            host,
+            destination,
+            count,
+            estimated_packets: packets,
+            port,
+            flags,
+            request_marker: 1,
+        }
     }
 
     pub fn get_host(&self) -> u64 {
@@ -95,12 +107,17 @@ impl<F: AddressFamily> Row<F> {
         self.flags & HAS_SEVERAL_PACKETS == 0
     }
 
+    pub fn may_be_reply(&self) -> bool {
+        self.request_marker == 0
+    }
+
     pub fn has_port(&self) -> bool {
         matches!(self.get_protocol(), TCP | UDP)
     }
 
     pub fn add_counts(&mut self, other: &Self) {
         self.flags |= other.flags & HAS_SEVERAL_PACKETS;
+        self.request_marker |= other.request_marker;
         self.count = self.count.saturating_add(other.count);
         self.estimated_packets = self.estimated_packets.saturating_add(other.estimated_packets);
     }

@@ -15,6 +15,8 @@ use crate::scan::row::{COUNT_SCALE, ENOUGH_FOLDED_TARGETS, Row, sum_counts};
 #[derive(Clone, Copy, PartialEq)]
 pub struct Target(pub u64);
 
+/// The ports from this one on are those that have both of its bits.
+const FIRST_DYNAMIC_PORT: u16 = 0xc000;
 const PORT_BITS: u32 = 18;
 const PORT_MASK: u64 = (1 << PORT_BITS) - 1;
 /// With the default 68 targets, 5 replies to 16,384 random ports share one with a probability of
@@ -35,7 +37,15 @@ impl Target {
         // The low bits are kept as they are, so no two addresses of an IPv4 /3 collide.
         let fingerprint =
             address as u64 ^ mix((address >> 29) as u64 ^ mix((address >> 93) as u64));
-        let port = if row.has_port() { row.port } else { 0 };
+        let port = match row.has_port() {
+            // A possible reply counts like one to a random port, which is no part of a pattern.
+            true if row.may_be_reply() => {
+                let hash = mix(mix(fingerprint ^ u64::from(row.port) << 48));
+                FIRST_DYNAMIC_PORT | hash as u16
+            }
+            true => row.port,
+            false => 0,
+        };
         let bits =
             fingerprint << PORT_BITS | u64::from(row.get_protocol_code()) << 16 | u64::from(port);
         Self(bits & ((1 << Self::BITS) - 1))
@@ -211,7 +221,7 @@ fn is_horizontal_scan<F: AddressFamily>(rows: &[Row<F>]) -> bool {
     let get_port = |row: &Row<F>| (row.get_protocol_code(), row.port);
     let mut is_scan = rows.first().is_some_and(|row| !is_peer_to_peer_port(row.port));
     for (index, row) in rows.iter().enumerate() {
-        is_scan &= get_port(row) == get_port(&rows[0]);
+        is_scan &= get_port(row) == get_port(&rows[0]) && !row.may_be_reply();
         rows[..index]
             .iter()
             .for_each(|other| is_scan &= { other.destination } != { row.destination });

@@ -122,13 +122,47 @@ fn late_round_keeps_the_targets_of_a_monitor_in_use() {
     }
 }
 
-/// A documented limit: the last record is that of a whole short connection.
 #[test]
-fn sessions_with_cumulative_flags_look_like_brute_force_after_a_restart() {
+fn sessions_with_cumulative_flags_are_no_brute_force_after_a_restart() {
+    let rests: [&[(u8, u64)]; 2] =
+        [&[(SYN | FIN | DATA, 20)], &[(SYN | DATA, 10), (SYN | FIN | DATA, 10)]];
+    // The downtime in epochs, the epochs from the restart to the records, and their duration.
+    for (downtime, delay, duration_millis) in [(0, 0, 0), (0, 3, 1000), (30, 2, 0), (3, 8, 55_000)]
+    {
+        for rest in rests {
+            let mut member = Member::default();
+            is_reported(&mut member, create_records(SYN | DATA, 900));
+            let mut member = restart_member(member);
+            member.epoch = member.epoch + downtime;
+            (0..delay).for_each(|_| _ = member.run_epoch([]));
+            let records = rest.iter().flat_map(|&(flags, count)| create_records(flags, count));
+            let duration_millis = Some(duration_millis);
+            let records = records.map(|record| FlowRecord { duration_millis, ..record });
+            assert!(!is_reported(&mut member, records), "downtime={downtime} delay={delay}");
+        }
+    }
+}
+
+#[test]
+fn brute_force_that_certainly_began_after_a_restart_is_reported() {
+    let mut member = restart_member(Member::default());
+    let records = [create_records(SYN, 1), create_records(SYN | FIN | DATA, 20)];
+    assert!(is_reported(&mut member, records.concat()));
+
+    let mut member = restart_member(Member::default());
+    (0..5).for_each(|_| _ = member.run_epoch([]));
+    assert!(is_reported(&mut member, create_records(SYN | FIN | DATA, 20)));
+}
+
+#[test]
+fn rest_of_a_session_is_no_sample_after_a_long_downtime() {
     let mut member = Member::default();
-    is_reported(&mut member, create_records(SYN | DATA, 900));
-    let has_vote = is_reported(&mut restart_member(member), create_records(SYN | FIN | DATA, 20));
-    assert!(has_vote);
+    member.run_epoch([]);
+    let mut member = restart_member(member);
+    member.epoch = member.epoch + 30;
+    member.run_epoch([]);
+    let ends = create_records(FIN | ACK, 2).into_iter();
+    assert!(!is_reported(&mut member, ends.map(|it| FlowRecord { sampling_interval: None, ..it })));
 }
 
 /// A documented limit: the records that remain are those of a scanner.

@@ -3,10 +3,11 @@
 use std::num::NonZeroU32;
 
 use sodalis_flow::FlowRecord;
-use sodalis_flow::protocol::{ICMP, TCP};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::Level;
 
+use crate::flood_traffic::list_hosts;
 use crate::traffic::*;
 use crate::used_space::{FIN, RST, is_reported};
 
@@ -150,4 +151,40 @@ fn changed_scan_thresholds_apply_without_the_exception_for_service_ports() {
     let mut settings = create_settings();
     settings.detection.scan_min_probes = Some(5);
     assert!(!is_reported(&mut Member::new(&DetectionSettings::default(), &settings), probes()));
+}
+
+#[test]
+fn udp_between_unknown_ports_is_a_scan_only_from_an_ephemeral_port() {
+    let has_vote = |ports| check_sweeps(|_| create_packet(UDP, ports, 0, 120))[0];
+    for source_port in [1024, 7777, 19_132, 30_120, 32_767] {
+        for port in [1024, source_port, 27_005, 50_000, 65_535] {
+            assert!(!has_vote((source_port, port)), "source_port={source_port} port={port}");
+        }
+        for port in [161, 1900, 5060, 37_810] {
+            assert!(has_vote((source_port, port)), "source_port={source_port} port={port}");
+        }
+    }
+    assert!(has_vote((32_768, 53_413)));
+    let get_source_port = |index: u8| 1024 + u16::from(index).wrapping_mul(40_503) % 64_000;
+    assert!(check_sweeps(|index| create_packet(UDP, (get_source_port(index), 53_413), 0, 120))[0]);
+}
+
+#[test]
+fn sweep_among_more_ordinary_segments_than_the_table_holds_is_reported() {
+    let create_ack = |source: u32, index: u8| FlowRecord {
+        src_addr: std::net::Ipv4Addr::from_bits(source).into(),
+        dst_addr: [198, 18, 1, index].into(),
+        ..create_packet(TCP, (41_000, 443), ACK, 40)
+    };
+    // The ordinary segments before the sweep, and those between two of its probes.
+    for (initial_count, gap_count) in [(0, 0), (5000, 0), (100_000, 0), (5000, 50)] {
+        let mut clients = (0..).map(|index| create_ack((64 << 24) + (index << 8), 1));
+        let mut records = Vec::from_iter(clients.by_ref().take(initial_count));
+        for index in 0..100 {
+            records.push(create_ack((45 << 24) + 1, index));
+            records.extend(clients.by_ref().take(gap_count));
+        }
+        let report = Member::with_memory_limit(4).run_epoch(records).report;
+        assert_eq!(list_hosts(&report), ["45.0.0.1"], "{initial_count} {gap_count}");
+    }
 }

@@ -364,3 +364,39 @@ fn retransmissions_in_later_epochs_take_no_target_from_a_scanner() {
         assert_eq!(list_slow_hosts(&member.run_epoch([])), ["45.0.0.1"], "{concurrent_count}");
     }
 }
+
+/// Returns the epochs of a scanner's votes, counted from its turn. The ledger gets each entry `delay` epochs after its
+/// close, and lacks a result for those in `failed_offsets`.
+fn list_votes_after_failures(failed_offsets: &[u64], delay: u64) -> Vec<u64> {
+    const REPEAT_INTERVAL: u64 = 16;
+    let source = parse_address("45.1.2.3");
+    let mut member = create_member_before_turn(source);
+    let (turn_epoch, mut offsets) = (member.epoch + 1 + WINDOW_EPOCHS, Vec::new());
+    for index in 0..4 * WINDOW_EPOCHS {
+        let probe = (index < 8).then(|| create_probe(source, index as u8));
+        member.detector.prepare_close(member.epoch + 1);
+        let entry_epoch = Epoch(member.epoch.0 - delay);
+        let is_failed = failed_offsets.iter().any(|&offset| turn_epoch + offset == entry_epoch);
+        let repeat_epoch = is_failed.then(|| entry_epoch + REPEAT_INTERVAL);
+        member.detector.record_outcome(entry_epoch, repeat_epoch);
+        if !list_slow_hosts(&member.run_epoch(probe)).is_empty() {
+            offsets.push(member.epoch.0 - turn_epoch.0);
+        }
+    }
+    offsets
+}
+
+#[test]
+fn turn_is_repeated_until_its_epoch_has_a_result_or_the_next_turn_is_due() {
+    for delay in [0, 3, 15] {
+        assert_eq!(list_votes_after_failures(&[], delay), [0]);
+        assert_eq!(list_votes_after_failures(&[1, 16], delay), [0]);
+        assert_eq!(list_votes_after_failures(&[0], delay), [0, 16]);
+        assert_eq!(list_votes_after_failures(&[0, 16, 32, 48, 64], delay), [0, 16, 32, 48]);
+    }
+}
+
+#[test]
+fn member_that_learns_of_a_failure_too_late_repeats_no_turn_alone() {
+    assert_eq!(list_votes_after_failures(&[0], 16), [0]);
+}

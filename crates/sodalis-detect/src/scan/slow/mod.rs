@@ -1,11 +1,13 @@
 //! The rule for slow scans of unused space.
 //!
 //! The [`log`] keeps each host's first probes since its source's last turn in the [`schedule`]. At the next
-//! turn, the [`rule`] judges them once. All members vote in that same epoch, so no vote is repeated.
+//! turn, the [`rule`] judges them once. All members vote in that same epoch, so a vote is repeated only if
+//! that epoch has no published result; see [`turns`].
 
 mod log;
 mod rule;
 mod schedule;
+mod turns;
 
 use std::collections::hash_map;
 use std::mem;
@@ -17,6 +19,7 @@ use sodalis_protocol::config::LayoutKey;
 use self::log::{Entry, Segment};
 pub use self::log::{LogChanges, ProbeLog};
 use self::schedule::Schedule;
+use self::turns::{Turn, Turns};
 use crate::address::{AddressFamily, RangeSet};
 use crate::report::output::Output;
 use crate::scan::row::Row;
@@ -91,6 +94,7 @@ pub struct SlowScans<F: AddressFamily> {
     hosts: HashMap<F::Host, HostState>,
     /// The epoch from which the size limit is drawn: the first since the start or the last overflow.
     limit_epoch: Option<Epoch>,
+    turns: Turns<F>,
     /// The votes of the open epoch, if they have been computed ahead of its close.
     prepared_votes: Option<(Epoch, Output)>,
 }
@@ -229,6 +233,7 @@ impl<F: AddressFamily> SlowScans<F> {
             host_count
         } else {
             let max_bytes = self.draw_size_limit(epoch, capacity, noise_key);
+            let max_bytes = max_bytes.saturating_sub(self.turns.count_bytes());
             self.append_tables(epoch, &tables, max_bytes, rules)
         };
         if is_skipped || dropped_count > 0 {
@@ -323,6 +328,12 @@ impl<F: AddressFamily> SlowScans<F> {
         }
     }
 
+    /// See [`Turns::record_outcome`].
+    pub fn record_outcome(&mut self, epoch: Epoch, repeat_epoch: Option<Epoch>) {
+        self.turns.record_outcome(epoch, repeat_epoch);
+        self.prepared_votes.take_if(|(prepared_epoch, _)| Some(*prepared_epoch) == repeat_epoch);
+    }
+
     /// Does the work of [`Self::add_votes`] ahead of the close. It depends on no probe of `epoch`.
     pub fn prepare_votes(
         &mut self,
@@ -343,17 +354,22 @@ impl<F: AddressFamily> SlowScans<F> {
             let start = segment.entries.partition_point(|entry| get_phase(entry) < due_phase);
             let entries =
                 segment.entries[start..].iter().take_while(|it| get_phase(it) == due_phase);
-            let entries = entries.filter(|entry| !excluded_hosts.contains_value(entry.host));
             probes.extend(entries.map(|&entry| (entry, segment.epoch)));
         }
         probes.sort_by_key(|(entry, _)| entry.get_host());
+        let is_incomplete = self.log.last_incomplete_epoch.is_some_and(is_in_window);
+        let turn = Turn { epoch, vote_epoch: epoch, probes, is_incomplete };
+        self.turns.add_turn(turn, schedule.epoch_count);
         let mut output = Output::default();
         let get_source = |(entry, _): &rule::Probe<F>| F::get_source(entry.get_host());
-        for probes in probes.chunk_by(|a, b| get_source(a) == get_source(b)) {
-            rule::vote_on_source(probes, rules, &mut output);
+        for turn in self.turns.list_due_turns(epoch) {
+            let mut probes = turn.probes.clone();
+            probes.retain(|(entry, _)| !excluded_hosts.contains_value(entry.host));
+            for probes in probes.chunk_by(|a, b| get_source(a) == get_source(b)) {
+                rule::vote_on_source(probes, rules, &mut output);
+            }
+            output.report.activity.is_incomplete |= turn.is_incomplete;
         }
-        output.report.activity.is_incomplete =
-            self.log.last_incomplete_epoch.is_some_and(is_in_window);
         self.prepared_votes = Some((epoch, output));
     }
 

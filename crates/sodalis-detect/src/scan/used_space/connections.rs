@@ -1,7 +1,8 @@
 //! Joining the records into which timeouts or a change of DSCP cut a connection to a login service.
 //!
 //! The first record of a long session looks like a short connection, and its last like a sample of one. A
-//! verdict depends only on the connection's own records, so it shows its sender nothing about other losses.
+//! verdict depends only on the connection's own records and on the member's public faults, so it shows its sender
+//! nothing about other losses.
 
 use std::mem;
 
@@ -17,6 +18,9 @@ use crate::settings::Rules;
 const MAX_SAMPLE_PACKETS: u32 = 2;
 /// A connection without records for this long is idle. It exceeds an active timeout of 60 s.
 const IDLE_TIMEOUT_SECONDS: u32 = 90;
+/// The time from one export of a flow to the next, beyond the latter's duration: a pause before its first packet
+/// and one after its last, each within the usual inactive timeout of 15 s.
+const MAX_EXPORT_SLACK_SECONDS: u32 = 30;
 /// Fewer idle connections of a host to one server are taken to be sessions that will resume.
 const MIN_IDLE_COUNT: usize = 3;
 /// The records of further exporters of one connection are ignored.
@@ -39,6 +43,8 @@ struct Connection<F: AddressFamily> {
     is_counted: bool,
     /// Whether one of its records has missed the close of its epoch. It then never counts.
     has_late_record: bool,
+    /// Whether a restart may have removed its earlier records. It then never counts.
+    may_predate_restart: bool,
 }
 
 /// A [`FamilyLogin`], and how it has arrived.
@@ -68,6 +74,7 @@ impl<F: AddressFamily> Connection<F> {
             time,
             is_counted: false,
             has_late_record: false,
+            may_predate_restart: false,
         }
     }
 
@@ -117,7 +124,7 @@ impl<F: AddressFamily> Connection<F> {
     }
 
     fn can_count(&self) -> bool {
-        self.largest.is_short() && !self.has_late_record
+        self.largest.is_short() && !self.has_late_record && !self.may_predate_restart
     }
 
     /// Returns the connection as one record, if it is short and has not counted.
@@ -150,6 +157,10 @@ pub struct Connections<F: AddressFamily> {
     eviction_count: u32,
     /// The value of the clock at a restart, which has removed the earlier records of all connections.
     pub restart_time: Option<u32>,
+    /// Whether an epoch has been closed since the restart.
+    has_closed_epoch: bool,
+    /// The value of the clock in the latest epoch in which a public fault has removed records.
+    pub fault_time: Option<u32>,
     /// The value of the clock when a connection that was not idle last had no room.
     eviction_time: Option<u32>,
 }
@@ -173,6 +184,9 @@ impl<F: AddressFamily> Connections<F> {
             Some(mut connection) => {
                 connection.add_record(record);
                 connection
+            }
+            None if self.may_predate_restart(login, time, rules) => {
+                Connection { may_predate_restart: true, ..record }
             }
             None if login.has_start() || !login.may_be_sampled() => record,
             None if login.sampled_packets <= MAX_SAMPLE_PACKETS && !login.has_large_packets() => {
@@ -200,6 +214,15 @@ impl<F: AddressFamily> Connections<F> {
             self.entries.insert(key, connection);
         }
         change
+    }
+
+    /// Returns whether `login`, which has arrived at `time`, may continue a flow that was exported before the
+    /// restart. If the exporter repeats a flow's earlier flags, such a record has SYN and ACK.
+    fn may_predate_restart(&self, login: FamilyLogin<F>, time: u32, rules: &Rules) -> bool {
+        let max_seconds = login.duration_millis.div_ceil(1000) + MAX_EXPORT_SLACK_SECONDS;
+        let is_within_interval =
+            |restart_time| time - restart_time <= max_seconds.div_ceil(rules.epoch_seconds);
+        login.has_start() && login.has_ack() && self.restart_time.is_some_and(is_within_interval)
     }
 
     /// Returns whether a record at `time` could belong to a connection that was evicted from the cache.
@@ -230,8 +253,14 @@ impl<F: AddressFamily> Connections<F> {
 
     /// Returns the short connections that count because they are idle: the complete ones whose gap no record
     /// has filled, and those to each server to which their host has [`MIN_IDLE_COUNT`] open ones, and left
-    /// another one open in the epoch before `clock`.
+    /// another one open in the epoch before `clock`. It omits those whose missing records a fault may have removed.
     pub fn expire_connections(&mut self, clock: u32, rules: &Rules) -> Vec<FamilyLogin<F>> {
+        // The first close has moved the clock past the epochs in which the process was down.
+        if !mem::replace(&mut self.has_closed_epoch, true) {
+            self.restart_time = self.restart_time.map(|_| clock - 1);
+        }
+        let fault_time = self.fault_time;
+        let follows_faults = |it: &Connection<F>| fault_time < Some(it.start_time);
         let is_idle = |it: &Connection<F>| !is_recent(Some(it.time), clock, rules);
         for table in [&mut self.entries, &mut self.cache, &mut self.single_packets] {
             table.retain(|_, it| {
@@ -248,6 +277,7 @@ impl<F: AddressFamily> Connections<F> {
         let mut open = Vec::from_iter(self.entries.iter_mut().filter(|(key, it)| {
             it.largest.is_open()
                 && is_idle(it)
+                && follows_faults(it)
                 && it.largest.is_short()
                 && servers.contains(&get_server(key))
         }));
@@ -259,7 +289,8 @@ impl<F: AddressFamily> Connections<F> {
                 .filter_map(|(_, it)| it.take_short_login()),
         );
         let all = self.entries.values_mut().chain(self.cache.values_mut());
-        let complete = all.filter(|it| is_idle(it) && it.largest.is_complete());
+        let complete =
+            all.filter(|it| is_idle(it) && it.largest.is_complete() && follows_faults(it));
         logins.extend(complete.filter_map(Connection::take_short_login));
         logins.sort_unstable_by_key(|login| login.endpoints);
         logins

@@ -200,8 +200,7 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_bare_segment(&mut self, segment: FamilyEndpoints<F>, rules: &Rules) {
         let min_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
-        self.unmarked_count +=
-            usize::from(!self.sweeps.add_segment(segment, min_count, self.cache_limit));
+        self.unmarked_count += self.sweeps.add_segment(segment, min_count, self.cache_limit);
     }
 
     pub fn add_login(&mut self, login: FamilyLogin<F>, rules: &Rules) {
@@ -267,6 +266,11 @@ impl<F: AddressFamily> UsedSpace<F> {
     /// States that the records of the connections that started before the open epoch are missing.
     pub fn record_restart(&mut self) {
         self.connections.restart_time = Some(self.clock);
+    }
+
+    /// States that a fault, which the results show, has removed records of the open epoch.
+    pub fn record_fault(&mut self) {
+        self.connections.fault_time = Some(self.clock);
     }
 
     fn remove_login_attempt(&mut self, login: FamilyLogin<F>) {

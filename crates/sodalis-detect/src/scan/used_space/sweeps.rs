@@ -18,52 +18,69 @@ type Target<F> = (<F as AddressFamily>::Address, u16);
 pub struct Sweeps<F: AddressFamily> {
     /// Nearly every source port has only one target, which needs no allocation here.
     first_targets: HashMap<(F::Host, u16), Target<F>>,
-    other_targets: HashMap<(F::Host, u16), Vec<Target<F>>>,
+    /// All targets of the source ports that have several.
+    target_lists: HashMap<(F::Host, u16), Vec<Target<F>>>,
+    /// The size of `target_lists`.
     byte_count: usize,
 }
 
 impl<F: AddressFamily> Sweeps<F> {
-    /// Keeps up to `min_target_count` targets of each source port. Returns `false` if `segment` did not fit
-    /// into `byte_limit`.
+    /// The tables may be half empty.
+    const FIRST_TARGET_BYTES: usize = 2 * size_of::<((F::Host, u16), Target<F>)>();
+    const LIST_ENTRY_BYTES: usize = Self::FIRST_TARGET_BYTES + 2 * size_of::<Vec<()>>();
+
+    /// Keeps up to `min_target_count` targets of each source port. Returns the number of targets that `byte_limit`
+    /// has made it drop.
+    ///
+    /// At the limit, it forgets the source ports with one target. A sweep is then safe once two of its probes
+    /// have arrived between two such evictions.
     pub fn add_segment(
         &mut self,
         segment: FamilyEndpoints<F>,
         min_target_count: usize,
         byte_limit: usize,
-    ) -> bool {
+    ) -> usize {
         let Endpoints { host, destination, port, source_port } = segment;
         let (key, target) = ((host, source_port), (destination, port));
-        match self.first_targets.get(&key) {
-            // The other half is left to the ports that have several targets.
-            None if self.byte_count >= byte_limit / 2 => return false,
-            None => {
-                self.first_targets.insert(key, target);
-                self.byte_count += 2 * size_of_val(&(key, target));
+        // The last quarter is left to `first_targets`, so that evictions stay rare.
+        let has_list_room = self.byte_count < byte_limit / 4 * 3;
+        if let Some(targets) = self.target_lists.get_mut(&key) {
+            let is_new = targets.len() < min_target_count && !targets.contains(&target);
+            if is_new && has_list_room {
+                targets.push(target);
+                self.byte_count += Self::LIST_ENTRY_BYTES;
             }
-            Some(first_target) if *first_target == target => {}
-            Some(_) if self.byte_count >= byte_limit => return false,
-            Some(_) => {
-                let targets = self.other_targets.entry(key).or_default();
-                if targets.len() + 1 < min_target_count && !targets.contains(&target) {
-                    targets.push(target);
-                    self.byte_count += 2 * size_of_val(&(key, target, Vec::<()>::new()));
-                }
+            return usize::from(is_new && !has_list_room);
+        }
+        match self.first_targets.get(&key) {
+            None => {
+                let max_bytes = byte_limit.saturating_sub(self.byte_count).min(byte_limit / 2);
+                let is_full = self.first_targets.len() * Self::FIRST_TARGET_BYTES >= max_bytes;
+                let evicted_count = if is_full { self.first_targets.drain().len() } else { 0 };
+                self.first_targets.insert(key, target);
+                evicted_count
+            }
+            Some(&first_target) if first_target == target => 0,
+            Some(_) if !has_list_room => 1,
+            Some(&first_target) => {
+                self.target_lists.insert(key, vec![first_target, target]);
+                self.byte_count += Self::LIST_ENTRY_BYTES;
+                0
             }
         }
-        true
     }
 
     /// Returns the hosts and source ports that have `min_target_count` targets, each with the longest prefix to which
     /// those are attributed.
     pub fn list_scans(&self, min_target_count: usize) -> Vec<((F::Host, u16), Depth)> {
-        let scans = self.other_targets.iter().filter(|(_, it)| it.len() + 1 >= min_target_count);
+        let scans = self.target_lists.iter().filter(|(_, it)| it.len() >= min_target_count);
         let mut keys = Vec::from_iter(scans.map(|(&key, _)| key));
         keys.sort_unstable_by_key(|&(host, source_port)| (source_port, host));
         let mut depths = Vec::new();
         for keys in keys.chunk_by(|a, b| a.1 == b.1) {
             let mut floors = RangeFloors::new(|host| {
                 let key = F::Host::try_from(host).ok().map(|host| (host, keys[0].1));
-                key.and_then(|key| self.other_targets.get(&key)).map_or(0, |it| it.len() + 1)
+                key.and_then(|key| self.target_lists.get(&key)).map_or(0, Vec::len)
             });
             depths.extend(keys.iter().map(|&key| (key, floors.find_depth::<F>(key.0.into()))));
         }
@@ -72,12 +89,11 @@ impl<F: AddressFamily> Sweeps<F> {
 
     /// Returns a row for each target of the host and source port in `key`.
     pub fn list_rows(&self, key: (F::Host, u16)) -> impl Iterator<Item = Row<F>> {
-        let targets = self.other_targets.get(&key).into_iter().flatten();
-        let targets = targets.chain(self.first_targets.get(&key));
+        let targets = self.target_lists.get(&key).into_iter().flatten();
         targets.map(move |&(destination, port)| Row::from_syn(key.0, destination, port, 1))
     }
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
-        self.other_targets.retain(|&(host, _), _| is_retained(host.into()));
+        self.target_lists.retain(|&(host, _), _| is_retained(host.into()));
     }
 }

@@ -4,10 +4,13 @@ use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use sodalis_flow::FlowRecord;
+use sodalis_flow::protocol::ICMP;
 use sodalis_sketch::Vector;
 
 use crate::flood_traffic::*;
+use crate::split_connections::{cover_epoch, create_record};
 use crate::traffic::*;
+use crate::used_space::FIN;
 
 const INNOCENT: &str = "46.0.0.7";
 
@@ -39,9 +42,9 @@ fn address_that_is_forged_on_purpose_is_spared() {
 
 #[test]
 #[should_panic(expected = "an innocent source has a vote")]
-fn victim_on_an_unknown_udp_port_is_spared() {
+fn victim_on_an_ephemeral_udp_port_is_spared() {
     let answers = list_addresses(get_unused_address)
-        .map(|(from, to)| create_udp(from, to, (30_120, 27_005), 1, 120));
+        .map(|(from, to)| create_udp(from, to, (64_738, 27_005), 1, 120));
     assert_no_innocent_vote(&mut create_idle_member(), answers);
 }
 
@@ -60,4 +63,39 @@ fn steady_server_is_spared_when_its_router_stops_sampling_but_states_the_interva
     (0..60).for_each(|_| _ = run_records(&mut member, servers.clone()));
     assert_eq!(servers[0].sampling_interval, NonZeroU32::new(1000));
     assert_no_innocent_vote(&mut member, create_senders(Vector::Dns, 46, 10, 1000 * 100));
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn monitor_of_dead_addresses_is_spared() {
+    let pings = list_addresses(get_unused_address).map(|(from, to)| FlowRecord {
+        protocol: Some(ICMP),
+        icmp_type: Some(8),
+        src_port: None,
+        dst_port: None,
+        tcp_flags: None,
+        ..create_syn(from, to, 0)
+    });
+    assert_no_innocent_vote(&mut create_idle_member(), pings);
+}
+
+/// Returns one record of each of 20 SSH connections, with the packets of the epoch `epoch_index`.
+fn create_ssh_records(flags: u8, epoch_index: u64) -> Vec<FlowRecord> {
+    let records =
+        (0..20).map(|index| cover_epoch(create_record(index, flags | ACK, 15), epoch_index));
+    records.map(|record| FlowRecord { src_addr: parse_address(INNOCENT), ..record }).collect()
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn script_with_short_ssh_connections_is_spared() {
+    assert_no_innocent_vote(&mut Member::default(), create_ssh_records(SYN | FIN, 0));
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn sessions_whose_middle_records_are_lost_are_spared() {
+    let mut member = Member::default();
+    member.run_epoch([create_ssh_records(SYN, 0), create_ssh_records(FIN, 2)].concat());
+    (0..12).for_each(|_| assert_no_innocent_vote(&mut member, []));
 }

@@ -59,20 +59,37 @@ fn short_flood_in_records_without_times_is_listed() {
 
 #[test]
 #[should_panic(expected = "no vote and no mark")]
-fn sweep_after_many_ordinary_segments_is_listed_or_marked() {
+fn sweep_between_many_ordinary_segments_is_listed_or_marked() {
     let create_ack = |source: u32, index: u8| {
         let source = std::net::Ipv4Addr::from_bits(source).into();
         let syn = create_syn(source, get_used_address(source, 1, index), 443);
         FlowRecord { tcp_flags: Some(ACK), bytes: Some(40), sampling_interval: None, ..syn }
     };
     let [alone, crowded] = [0, 5000].map(|client_count| {
-        let clients = (0..client_count).map(|index| create_ack((64 << 24) + (index << 10), 1));
-        let sweep = (0..100).map(|index| create_ack((45 << 24) + 1, index));
-        Member::with_memory_limit(4).run_epoch(clients.chain(sweep)).report
+        let records = (0..100).flat_map(|probe_index| {
+            let indexes = (0..client_count).map(move |index| probe_index * client_count + index);
+            let clients = indexes.map(|index| create_ack((64 << 24) + (index << 10), 1));
+            clients.chain([create_ack((45 << 24) + 1, probe_index as u8)])
+        });
+        Member::with_memory_limit(4).run_epoch(records).report
     });
     assert_eq!(list_hosts(&alone).len(), 1);
     assert!(
         list_hosts(&crowded).len() == 1 || crowded.activity.is_incomplete,
         "no vote and no mark"
     );
+}
+
+#[test]
+#[should_panic(expected = "no vote and no mark")]
+fn udp_scan_of_an_unknown_port_from_a_low_port_is_listed_or_marked() {
+    let [high, low] = [40_000, 20_000].map(|source_port| {
+        let source = parse_address("45.1.2.3");
+        let create_probe = |index| {
+            create_udp(source, get_unused_address(source, index), (source_port, 9034), 1, 120)
+        };
+        create_idle_member().run_epoch((0..100).map(create_probe)).report
+    });
+    assert_eq!(list_hosts(&high).len(), 1);
+    assert!(list_hosts(&low).len() == 1 || low.activity.is_incomplete, "no vote and no mark");
 }

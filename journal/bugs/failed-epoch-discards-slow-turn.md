@@ -1,0 +1,12 @@
+# A failed epoch discarded the votes for slow scanners
+
+- **Found by:** The project's own design review of slow scans.
+- **Symptom:** The sources whose turn fell into a failed or withheld epoch were not released for that window, and their blocklist entries lapsed.
+- **Cause:** A member voted once for each turn, and never learned whether that epoch had a result.
+- **Fix:** The gateway tells the detector the outcome of each epoch. A turn without a published result is repeated one window of open epochs later, which is 160 s by default,
+  until it has one or its sources have their next turn. A gateway abstains while its ledger is that far behind, so the contributors agree on the repetition without a message.
+  An unpublished epoch releases nothing, so each vote still enters at most one result.
+- **Cost:** The rule needs `feature_level = 2`. The probes of the waiting turns count towards the memory limit of the slow window, and the epochs after an outage have the votes of several turns.
+- **Still open:** The waiting turns are not saved, so a member that restarts does not repeat them. An entry can still lapse until the repetition.
+- **Test:** `turn_is_repeated_until_its_epoch_has_a_result_or_the_next_turn_is_due`, `member_that_learns_of_a_failure_too_late_repeats_no_turn_alone` and
+  `slow_votes_of_an_unpublished_epoch_are_repeated_from_feature_level_2_on`.
