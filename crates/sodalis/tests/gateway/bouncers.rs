@@ -11,7 +11,7 @@ use crate::support::*;
 
 const ENFORCED: &str = "blocklist.enforce = true\nblocklist.expiry_seconds = 300";
 
-fn start_bouncer(gateway: &TestGateway) -> Daemon {
+pub fn start_bouncer(gateway: &TestGateway) -> Daemon {
     let config = format!(
         "mode: nftables
 update_frequency: 200ms

@@ -188,3 +188,17 @@ fn difference_that_is_refused_once_is_repeated_without_loading_the_whole_list() 
     container.wait_for_list(&gateway);
     assert_eq!(gateway.read_file("scripts").matches("11.0.50.1").count(), 1);
 }
+
+#[test]
+#[should_panic(expected = "expires early")]
+fn elements_of_a_long_list_last_until_their_expiry_after_an_exit() {
+    let container = Container::start_process().expect("expires early, but nft cannot show it here");
+    let settings = container.format_settings("max_script_entries = 0", "true");
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(100));
+    container.wait_for_list(&gateway);
+    gateway.reload_settings(&format!("blocklist.expiry_seconds = 7200\n{settings}"));
+    gateway.prepare_exit().unwrap();
+    let extended_count = container.run_nft("list ruleset").matches(" timeout 1h").count();
+    assert_eq!(extended_count, 100, "an element expires early");
+}
