@@ -22,10 +22,16 @@ type Row = (IpNet, Option<u32>);
 impl Store {
     /// After a loss of the store, the feed may have served any host of a recent result. This records
     /// them as served, so that [`Self::record_misp_feed`] deletes those that are no longer listed.
-    pub fn recover_misp_feed(&self, settings: &BlocklistSettings, now: Timestamp) -> Result<()> {
+    /// `has_failed_write` has the same effect as a loss.
+    pub fn recover_misp_feed(
+        &self,
+        settings: &BlocklistSettings,
+        now: Timestamp,
+        has_failed_write: bool,
+    ) -> Result<()> {
         let start_time = now - SignedDuration::from_secs(DELETION_RETENTION_SECONDS.into());
         let recovered_rows = self.database.read_snapshot(|snapshot| {
-            if !Tracker::has_loss_since(snapshot, start_time)? {
+            if !has_failed_write && !Tracker::has_loss_since(snapshot, start_time)? {
                 return Ok(None);
             }
             let mut releases =

@@ -12,6 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::MaterializedViews;
 
+/// It tells a later process that the store may lack attributes. It is empty, so it fits on a full disk.
+const MARKER_FILE: &str = "misp-unrecorded";
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Twice the largest list. They take about 150 MB.
@@ -48,9 +50,16 @@ impl MaterializedViews {
     ) -> anyhow::Result<Vec<MispDeletion>> {
         let (policy, now, served) =
             (self.blocklist.get_policy(), self.gateway.get_time(), blocklist.clone());
+        let (disk, is_history_loaded) =
+            (self.gateway.host.get_disk(), *self.is_history_loaded.borrow());
         let record = self.update_misp_rows(move |store| {
-            store.recover_misp_feed(&policy.settings, now)?;
-            store.record_misp_feed(&served)
+            let has_marker = disk.read_file_size(MARKER_FILE).is_ok();
+            store.recover_misp_feed(&policy.settings, now, has_marker)?;
+            let deletions = store.record_misp_feed(&served)?;
+            if has_marker && is_history_loaded {
+                disk.remove_file(MARKER_FILE)?;
+            }
+            Ok(deletions)
         });
         let result = timeout(STORE_TIMEOUT, record).await;
         result.unwrap_or_else(|elapsed| Err(elapsed.into())).or_else(|error| {
@@ -91,10 +100,16 @@ impl MaterializedViews {
     ) -> anyhow::Result<T> {
         let (recorder, store) = (self.blocklist.misp_recorder.clone(), self.store.clone());
         let guard = recorder.write_lock.clone().lock_owned().await;
+        let disk = self.gateway.host.get_disk();
         let job = move || {
             let _guard = guard;
-            recorder.store_unrecorded_prefixes(&store)?;
-            update(&store)
+            let result = recorder.store_unrecorded_prefixes(&store).and_then(|()| update(&store));
+            if result.is_err()
+                && let Err(error) = disk.write_file(MARKER_FILE, &[])
+            {
+                tracing::debug!(%error, "cannot create {MARKER_FILE}");
+            }
+            result
         };
         self.gateway.host.run_blocking(job).await
     }

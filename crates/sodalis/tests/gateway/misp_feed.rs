@@ -96,8 +96,11 @@ fn check_deletion_after_store_failure(has_restart: bool) {
         false => repair_store(),
     }
     (0..4).for_each(|_| _ = gateway.publish_sources(Vec::new()));
-    let attribute = &fetch_event(&gateway)["Attribute"][0];
-    assert!(attribute["value"] == "11.0.0.1" && attribute["deleted"] == true, "no deletion");
+    wait_until("the feed has the deletion, and the marker is gone", || {
+        let attribute = &fetch_event(&gateway)["Attribute"][0];
+        let is_deleted = attribute["value"] == "11.0.0.1" && attribute["deleted"] == true;
+        (is_deleted && !gateway.get_path("data/misp-unrecorded").exists()).then_some(())
+    });
 }
 
 #[test]
@@ -106,7 +109,6 @@ fn feed_deletes_the_attributes_that_it_served_while_the_store_failed() {
 }
 
 #[test]
-#[should_panic(expected = "no deletion")]
 fn feed_deletes_the_attributes_of_a_process_that_ended_while_the_store_failed() {
     check_deletion_after_store_failure(true);
 }
