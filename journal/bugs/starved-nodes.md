@@ -1,10 +1,10 @@
 # Starved nodes miss the 30 s of P8
 
-**Open.**
+**Fixed down to a two-hundredth of the cores,** by the [overload allowance](overload-outlasts-its-cause.md). Open beyond that.
 
 - **Found by** the runs in [overload](../overload.md#p8-beside-busy-loops).
 - **Cause:** a round trip between starved voters exceeds `election_timeout_ms`. The leader's lease has then ended before it is confirmed, so nothing is committed, not even a failure.
-- **Test:** `nodes_miss_the_result_deadline_only_under_severe_starvation` in `sodalis-simulation/tests/limits.rs`, expected to fail.
+- **Test:** `nodes_with_a_twentieth_or_a_two_hundredth_of_their_cores_meet_the_result_deadline` in `sodalis-simulation/tests/limits.rs`. The same with a thousandth is expected to fail.
   `first_epoch_to_close_after_starvation_is_published` in `readiness.rs` passes, for 50, 200 and 2,000 competitors. The scenario `starvation`
   draws the groups, the severity and the duration.
 
@@ -18,7 +18,7 @@ Longer timeouts were tried in the simulation, with every node starved for 64 s. 
 | 4000, and 1.6 s more for probes | | | 22.3 | 24.2 | 26.6 | Over 30 |
 
 So they only move the limit, and from 120 on the epochs that become final under the load are failed or withheld. As defaults they would make every failover 5 to 10 times slower. The Raft library fixes its lease
-at the start, so adapting it means replacing the library's elections and its check of the quorum. That was not built.
+at the start, but it takes its clock from the application. That clock now runs slower while the nodes lack CPU time, which gives the third row's timeouts only then.
 
 At 80 and 120 competitors, one gateway sent 289 calls in an epoch, one more than the simulation allows under its faults.
 `starvation` and `clocks-ahead` exceeded that bound of 4 healthy epochs too, by up to a tenth, in 7 of their first 64 seeds. Their bound is therefore 7, which a gateway's resends allow.

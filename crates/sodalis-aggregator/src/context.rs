@@ -26,6 +26,9 @@ use crate::observations::{
 use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
 
+/// An overloaded group's batches are up to 100 ms apart, which is less than its scheduling delay.
+const BATCHES_PER_OVERLOAD_ALLOWANCE: u32 = 16;
+
 pub struct NodeContext {
     pub group: GroupId,
     pub name: Name,
@@ -60,12 +63,26 @@ impl NodeContext {
         self.get_consortium().get_epoch_at(self.host.get_unix_millis())
     }
 
+    /// Returns zero unless this node, or a majority of its voters, lacks CPU time.
+    pub fn get_overload_allowance(&self) -> Duration {
+        let own_allowance = *self.speed.own_overload_allowance.borrow();
+        own_allowance.max(self.get_group_overload_allowance())
+    }
+
+    /// Returns zero unless a majority of the voters lacks CPU time.
+    pub fn get_group_overload_allowance(&self) -> Duration {
+        *self.speed.group_overload_allowance.lock()
+    }
+
+    /// Returns the allowance for the number of members, plus that for an overload.
     pub fn compute_load_allowance(&self) -> Duration {
         compute_load_allowance(self.get_consortium().get_max_member_count(self.get_wall_epoch()))
+            + self.get_overload_allowance()
     }
 
     pub fn compute_batch_interval(&self) -> Duration {
         compute_batch_interval(self.get_consortium().get_max_member_count(self.get_wall_epoch()))
+            .max(self.get_group_overload_allowance() / BATCHES_PER_OVERLOAD_ALLOWANCE)
     }
 
     /// All nodes start their batches at the same instants, so that the leader gets them together.

@@ -1,9 +1,8 @@
 //! One run of Raft, from recovery to shutdown or failure.
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use openraft::Instant as _;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
 use sodalis_net::CallError;
@@ -11,11 +10,14 @@ use tokio::sync::mpsc;
 
 use crate::StateMachine;
 use crate::batching::QueuedProposal;
+use crate::clock::ScaledClock;
 use crate::leader::PendingJoin;
 use crate::types::{LogId, Raft};
 
 pub struct RaftInstance<S: StateMachine> {
     pub raft: Raft<S>,
+    /// The times in the metrics of `raft` are of this clock.
+    pub clock: Arc<ScaledClock>,
     /// The result of recovery: this node supports no candidate whose log ends before it.
     pub min_candidate_log_id: LogId,
     /// Raft allows one membership change at a time.
@@ -40,6 +42,6 @@ impl<S: StateMachine> RaftInstance<S> {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let contact = metrics.last_leader_contact.or(metrics.last_quorum_acked);
-        contact.is_some_and(|time| time.elapsed() < max_age)
+        contact.is_some_and(|time| self.clock.compute_age(*time) < max_age)
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use openraft::ChangeMembers;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
-use openraft::{ChangeMembers, Instant as _};
 use sodalis_base::Name;
 use sodalis_base::rpc::decode_message;
 use sodalis_net::CallError;
@@ -253,7 +253,9 @@ impl<S: StateMachine> RaftInstance<S> {
         let metrics = self.raft.metrics().borrow_watched().clone();
         let replication = metrics.replication.unwrap_or_default();
         let mut node_ids: Vec<_> = (metrics.heartbeat.into_iter().flatten())
-            .filter(|(_, time)| time.as_ref().is_some_and(|time| time.elapsed() < timeout))
+            .filter(|(_, time)| {
+                time.as_ref().is_some_and(|time| self.clock.compute_age(**time) < timeout)
+            })
             .map(|(node_id, _)| node_id)
             .chain([metrics.id])
             .collect();

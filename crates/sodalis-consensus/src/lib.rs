@@ -5,6 +5,7 @@
 //! [`Replica`] begins with the recovery protocol in `recovery.rs`, before the node takes part.
 
 mod batching;
+mod clock;
 mod config;
 mod incarnation;
 mod instance;
@@ -28,6 +29,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sodalis_base::rpc::{DecodeError, decode_value};
 
+pub use clock::{ScaledClock, ScaledInstant};
 pub use config::{ConfigError, MIN_TOLERANT_VOTER_COUNT, ReplicaConfig, Timeouts, VoterLookup};
 pub use replica::{ProposeError, Replica};
 pub use state_receiver::StateReceiver;

@@ -21,6 +21,7 @@ use sodalis_base::rpc::{Rpc, encode_message};
 use sodalis_net::timeouts::compute_transfer_allowance;
 use sodalis_net::{CallError, Client, Peer};
 
+use crate::clock::ScaledClock;
 use crate::messages::{Addressed, InstallSnapshot, LogReport, QueryLog, RequestVote};
 use crate::pacing::{Pacer, Pacing};
 use crate::types::{NodeId, RaftTypes, Snapshot, Vote};
@@ -36,6 +37,7 @@ type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 pub struct Network {
     pub client: Client,
     pub config: Arc<ReplicaConfig>,
+    pub clock: Arc<ScaledClock>,
     pub pacing: Arc<Pacing>,
     /// The address that each configured voter had for itself at its last start or join.
     pub announced_addresses: Arc<Mutex<BTreeMap<NodeId, String>>>,
@@ -48,6 +50,7 @@ pub struct NodeClient {
     peer: Peer,
     announced_addresses: Arc<Mutex<BTreeMap<NodeId, String>>>,
     timeouts: Timeouts,
+    clock: Arc<ScaledClock>,
 }
 
 /// The client through which Raft calls one node.
@@ -66,6 +69,7 @@ impl Network {
             peer: self.config.get_peer(node_id, address),
             announced_addresses: self.announced_addresses.clone(),
             timeouts: self.config.timeouts,
+            clock: self.clock.clone(),
         }
     }
 
@@ -115,6 +119,7 @@ impl NodeClient {
         let request = Addressed { recipient: self.node_id.clone(), request };
         let address = self.announced_addresses.lock().get(&self.node_id).cloned();
         let peer = address.map(|address| Peer { party: self.peer.party.clone(), address });
+        let timeout = self.clock.scale_timeout(timeout);
         self.client.call_rpc(peer.as_ref().unwrap_or(&self.peer), &request, timeout).await
     }
 

@@ -15,6 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
+use crate::clock::ScaledClock;
 use crate::leader::submit_command;
 use crate::messages::Command;
 use crate::network::Network;
@@ -65,6 +66,7 @@ impl<S: StateMachine> Replica<S> {
             network: Network {
                 client,
                 config: config.clone(),
+                clock: ScaledClock::new(config.timeouts.election),
                 pacing: Arc::new(pacing),
                 announced_addresses: Arc::default(),
             },
@@ -102,6 +104,11 @@ impl<S: StateMachine> Replica<S> {
     /// group has lost committed records.
     pub fn watch_state(&self) -> StateReceiver<S> {
         StateReceiver(self.node.applied.state.subscribe())
+    }
+
+    /// Returns the clock of Raft's timeouts, to which the caller reports an overload.
+    pub fn get_clock(&self) -> &ScaledClock {
+        &self.node.network.clock
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
@@ -162,7 +169,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     async fn commit_command(&self, command: Command) -> Result<(), ProposeError> {
-        let timeout = self.node.config.timeouts.proposal;
+        let timeout = self.get_clock().scale_timeout(self.node.config.timeouts.proposal);
         let mut last_error = None;
         let commit = async {
             let outcome = submit_command(&self.node, command, &mut last_error).await;

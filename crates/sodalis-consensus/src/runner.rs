@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::Fatal;
-use openraft::{Instant as _, RaftMetrics, ServerState};
+use openraft::{RaftMetrics, ServerState};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -84,12 +84,14 @@ async fn run_instance<S: StateMachine>(
         log_store.clone(),
         StateStore::new(node.initial_state.clone(), log_store.clone(), node.applied.clone()),
     );
-    let raft = SeededRuntime::scope(node.host.generate_public_random(), raft).await;
+    let raft = SeededRuntime::scope(node.host.generate_public_random(), raft);
+    let raft = node.network.clock.run_in_scope(raft).await;
     let raft = raft.map_err(io::Error::other)?;
     let membership_lock = tokio::sync::Mutex::default();
     let (proposal_queue, proposals) = mpsc::unbounded_channel();
     let instance = Arc::new(RaftInstance {
         raft,
+        clock: node.network.clock.clone(),
         min_candidate_log_id,
         membership_lock,
         pending_joins: Mutex::default(),
@@ -154,7 +156,8 @@ impl<S: StateMachine> RaftInstance<S> {
             let index = followers.iter().take_while(|it| it.name < node.config.name).count();
             let timeout = timeouts.compute_silence_timeout(index, followers.len());
             let contact = find_last_contact();
-            sleep(timeout.saturating_sub(contact.map(|time| time.elapsed()).unwrap_or_default()))
+            self.clock
+                .sleep_until(contact.map_or(self.clock.get_time(), |time| *time) + timeout)
                 .await;
             if contact.is_some()
                 && find_last_contact() == contact
@@ -201,7 +204,7 @@ impl<S: StateMachine> RaftInstance<S> {
                 }
                 publish_leadership(node, &metrics);
                 if let Some(time) = metrics.last_leader_contact.or(metrics.last_quorum_acked) {
-                    last_contact = last_contact.max(Instant::now() - time.elapsed());
+                    last_contact = last_contact.max(Instant::now() - self.clock.compute_age(*time));
                 }
                 let is_voter = (metrics.membership_config.voter_ids())
                     .chain(metrics.committed_membership_config.voter_ids())
@@ -229,8 +232,9 @@ impl<S: StateMachine> RaftInstance<S> {
 }
 
 fn publish_leadership<S: StateMachine>(node: &Node<S>, metrics: &RaftMetrics<RaftTypes>) {
-    let has_majority = (metrics.last_quorum_acked)
-        .is_some_and(|time| time.elapsed() < node.config.timeouts.election * 2);
+    let has_majority = (metrics.last_quorum_acked).is_some_and(|time| {
+        node.network.clock.compute_age(*time) < node.config.timeouts.election * 2
+    });
     // Only then does the state include everything that earlier leaders committed.
     let has_applied_own_entry =
         metrics.last_applied.as_ref().is_some_and(|id| id.leader_id == metrics.vote.leader_id);

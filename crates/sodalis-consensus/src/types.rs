@@ -3,16 +3,16 @@
 use std::fmt;
 
 use bytes::Bytes;
-use openraft::TokioRuntime;
 use openraft::alias::{EntryOf, LogIdOf, MembershipOf, SnapshotMetaOf, VoteOf};
 use openraft::rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 use sodalis_base::Name;
 
+use crate::clock::ScaledRuntime;
 use crate::storage::StateStore;
 
 /// Tokio, with election timeouts drawn from a seed that the host provides.
-pub type SeededRuntime = DeterministicRng<TokioRuntime>;
+pub type SeededRuntime = DeterministicRng<ScaledRuntime>;
 
 openraft::declare_raft_types!(
     pub RaftTypes:

@@ -142,6 +142,7 @@ impl Transport for Recorder {
                 liveness: Default::default(),
                 silent_groups: Default::default(),
                 is_fenced: false,
+                overload_allowance_millis: 0,
                 epoch_to_announce: None,
             })
         } else if method == UploadShards::METHOD {

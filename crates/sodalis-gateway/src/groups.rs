@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use sodalis_net::time::{ClockAccuracy, LocalTime, MAX_TIME_ERROR_MILLIS, TimeReport};
-use sodalis_net::timeouts::compute_load_allowance;
+use sodalis_net::timeouts::{MAX_OVERLOAD_ALLOWANCE, compute_load_allowance};
 use sodalis_net::{CallError, Peer};
 use sodalis_protocol::liveness::{GroupReport, Turn, find_second_highest, find_silent_groups};
 use sodalis_protocol::member_api::{Announce, GetGroupStatus};
@@ -94,6 +94,7 @@ impl Gateway {
             peers.extract_if(.., |it| it.party == Party::Group(group)).count() > 0
         });
         self.client.set_group_nodes(group, []);
+        self.client.set_overload_allowance(group, Duration::ZERO);
         self.metrics.remove_group(group);
     }
 
@@ -123,7 +124,15 @@ impl Gateway {
             candidates.retain(|peer| peer.party == Party::Group(group));
             let request_millis = self.clock.get_unix_millis();
             let result = match node_index.checked_rem(candidates.len()) {
-                Some(index) => self.query_node(group, &candidates[index]).await,
+                Some(index) => {
+                    // A group that is too overloaded to answer in time cannot report that.
+                    let is_unreachable = failure_count >= candidates.len();
+                    let allowance = match is_unreachable && failure_count.is_multiple_of(2) {
+                        true => MAX_OVERLOAD_ALLOWANCE,
+                        false => self.client.get_overload_allowance(group),
+                    };
+                    self.query_node(group, &candidates[index], allowance).await
+                }
                 None => Err(CallError::from_unavailability("the group has no known node")),
             };
             let Err(error) = result else {
@@ -136,6 +145,7 @@ impl Gateway {
                     });
                 node_index = node_index.wrapping_add(usize::from(is_imprecise && was_imprecise));
                 was_imprecise = is_imprecise && !was_imprecise;
+                let poll_interval = poll_interval + self.client.get_overload_allowance(group);
                 self.wait_for_next_poll(request_millis, poll_interval).await;
                 continue;
             };
@@ -183,14 +193,21 @@ impl Gateway {
         compute_load_allowance(self.get_consortium().get_max_member_count(self.get_current_epoch()))
     }
 
-    async fn query_node(&self, group: GroupId, peer: &Peer) -> Result<(), CallError> {
+    async fn query_node(
+        &self,
+        group: GroupId,
+        peer: &Peer,
+        overload_allowance: Duration,
+    ) -> Result<(), CallError> {
         let sent_at = LocalTime::new(self.host.get_unix_millis());
         // After a timeout, every gateway would connect to the next node and then upload to the spare.
-        let timeout = STATUS_TIMEOUT + self.compute_load_allowance();
+        let timeout = STATUS_TIMEOUT + self.compute_load_allowance() + overload_allowance;
         let status = self.client.call_rpc(peer, &GetGroupStatus, timeout).await?;
         if !status.roster.is_well_formed() {
             return Err(CallError::from_invalid_request("the roster is malformed"));
         }
+        self.client
+            .set_overload_allowance(group, Duration::from_millis(status.overload_allowance_millis));
         self.first_reported_heads.lock()[group].get_or_insert(status.head.next_epoch);
         self.group_health.lock()[group].next_epoch = status.head.next_epoch;
         let (source, millis_range) = (peer.party.clone(), status.get_millis_range());

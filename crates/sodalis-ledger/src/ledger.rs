@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sodalis_host::{Host, write_durably};
 use sodalis_protocol::ledger::{ChainHead, Entry};
 use sodalis_protocol::{Epoch, GroupSet, Party};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::bodies::BodyStore;
@@ -34,6 +34,10 @@ const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Three days of default epochs. Beyond it, the head waits for the disk.
 const MAX_UNSAVED_ENTRY_COUNT: usize = 25_920;
+/// The threads that read the database at once. They share one lock, so more would only wait.
+const MAX_ENTRY_READ_COUNT: usize = 2;
+/// The threads that read bodies at once, and those that write them.
+const MAX_BODY_JOB_COUNT: usize = 8;
 
 /// A durable chain of verified entries, with their bodies. Clones share one store.
 #[derive(Clone)]
@@ -54,9 +58,12 @@ pub(crate) struct Storage {
     last_entry: Mutex<Option<Entry>>,
     /// See [`Ledger::enable_write_behind`].
     is_write_behind: AtomicBool,
-    /// The entries at the end of the chain that are not in the database. Its lock is taken after
-    /// that of `entries`, and is held while `head` changes.
+    /// Is taken after the lock of `entries`, and is held while `head` changes. That can include a write
+    /// to the disk, so no asynchronous task may wait for it.
+    append_lock: Mutex<()>,
+    /// The entries at the end of the chain that are not in the database. Its lock is held only briefly.
     unsaved_entries: Mutex<Vec<Entry>>,
+    job_permits: JobPermits,
     next_saved_epoch: Mutex<Epoch>,
     /// The highest head from before a loss of the database.
     lost_head_epoch: Mutex<Epoch>,
@@ -67,7 +74,7 @@ pub(crate) struct Storage {
     /// See [`Ledger::request_backfill`].
     pub backfill_request: Notify,
     /// See [`Ledger::run_job_for_party`].
-    party_locks: Mutex<BTreeMap<Party, Arc<tokio::sync::Mutex<()>>>>,
+    party_permits: Mutex<BTreeMap<Party, Arc<Semaphore>>>,
     /// See [`Ledger::get_contradiction`].
     contradiction: Mutex<Option<String>>,
     /// Its lock is taken after that of the index of `bodies`.
@@ -75,6 +82,24 @@ pub(crate) struct Storage {
     /// See [`Ledger::set_first_needed_epoch`].
     first_needed_epoch: watch::Sender<Epoch>,
     pub bodies: BodyStore,
+}
+
+/// Bounds the threads of the jobs that other processes can request, which outlast their requests.
+struct JobPermits {
+    entry_reads: Arc<Semaphore>,
+    appends: Arc<Semaphore>,
+    entry_writes: Arc<Semaphore>,
+    body_reads: Arc<Semaphore>,
+    body_writes: Arc<Semaphore>,
+}
+
+impl Default for JobPermits {
+    fn default() -> Self {
+        let [entry_reads, appends, entry_writes, body_reads, body_writes] =
+            [MAX_ENTRY_READ_COUNT, 1, 1, MAX_BODY_JOB_COUNT, MAX_BODY_JOB_COUNT]
+                .map(|count| Arc::new(Semaphore::new(count)));
+        Self { entry_reads, appends, entry_writes, body_reads, body_writes }
+    }
 }
 
 /// Whether a batch may start after the head, because no peer retains the entries in between.
@@ -144,9 +169,27 @@ impl Ledger {
     /// [`Self::append_entries`] for entries that are durable elsewhere. They are served at once,
     /// and then written.
     pub async fn publish_then_save(&self, entries: Vec<Entry>) -> Result<(), LedgerError> {
-        let verification = self.storage.append_unsaved_entries(entries, GapPolicy::Reject);
+        let permits = &self.storage.job_permits.entry_writes;
+        let append = |storage: &Storage, entries| {
+            storage.append_unsaved_entries(storage.append_lock.lock(), entries, GapPolicy::Reject)
+        };
+        // The caller's thread may run Raft, and recording a version takes time for each earlier one.
+        let has_version = entries.iter().any(|entry| entry.proposal.is_some());
+        let verification = match self.storage.append_lock.try_lock().filter(|_| !has_version) {
+            Some(guard) => {
+                Ok(self.storage.append_unsaved_entries(guard, entries, GapPolicy::Reject))
+            }
+            None => Err(entries),
+        };
+        let verification = match verification {
+            Ok(verification) => verification,
+            Err(entries) => {
+                let permits = &self.storage.job_permits.appends;
+                self.run_limited_job(permits, move |storage| append(storage, entries)).await
+            }
+        };
         let save = |storage: &Storage| storage.record_failure(storage.save_entries());
-        verification.and(self.run_job(save).await)
+        verification.and(self.run_limited_job(permits, save).await)
     }
 
     /// Returns the first epoch after the entries that are on the disk.
@@ -170,7 +213,12 @@ impl Ledger {
         {
             return Ok(vec![entry.clone()]);
         }
-        self.run_job(move |storage| storage.read_entries(first_epoch, max_count)).await
+        let unsaved = self.storage.list_unsaved_entries(first_epoch, max_count);
+        if unsaved.first().is_some_and(|entry| entry.epoch == first_epoch) {
+            return Ok(unsaved);
+        }
+        let read = move |storage: &Storage| storage.read_entries(first_epoch, max_count);
+        self.run_limited_job(&self.storage.job_permits.entry_reads, read).await
     }
 
     pub async fn read_entry(&self, epoch: Epoch) -> Result<Option<Entry>, LedgerError> {
@@ -180,7 +228,7 @@ impl Ledger {
     /// Durably stores a body, which may be [compressed](crate::compress_body). Its entry need not
     /// exist yet. It is deleted once `epoch` is final with another outcome.
     pub async fn store_body(&self, epoch: Epoch, body: Bytes) -> Result<BodyId, LedgerError> {
-        self.run_job(move |storage| {
+        self.run_limited_job(&self.storage.job_permits.body_writes, move |storage| {
             let id = BodyId { epoch, hash: hash_content(&body)? };
             storage.bodies.write_body(id, &body)?;
             Ok(id)
@@ -192,7 +240,10 @@ impl Ledger {
     pub async fn read_body(&self, id: BodyId) -> Option<Bytes> {
         match self.get_cached_body(id) {
             Some(body) => Some(body),
-            None => self.run_job(move |storage| storage.bodies.read_file(id)).await,
+            None => {
+                let permits = &self.storage.job_permits.body_reads;
+                self.run_limited_job(permits, move |storage| storage.bodies.read_file(id)).await
+            }
         }
     }
 
@@ -306,20 +357,30 @@ impl Ledger {
         self.host.run_blocking(move || job(&storage)).await
     }
 
-    /// Runs one job of `party` at a time, so that its requests occupy at most one thread. The job
-    /// holds the lock, because it outlasts a cancelled request.
+    /// The job holds one of `permits`, because it outlasts a cancelled request.
+    async fn run_limited_job<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        job: impl FnOnce(&Storage) -> T + Send + 'static,
+    ) -> T {
+        let permit = permits.clone().acquire_owned().await;
+        self.run_job(move |storage| {
+            let _permit = permit;
+            job(storage)
+        })
+        .await
+    }
+
+    /// Runs one job of `party` at a time, so that its requests occupy at most one thread.
     pub(crate) async fn run_job_for_party<T: Send + 'static>(
         &self,
         party: Party,
         job: impl FnOnce(&Storage) -> T + Send + 'static,
     ) -> T {
-        let lock = self.storage.party_locks.lock().entry(party).or_default().clone();
-        let guard = lock.lock_owned().await;
-        self.run_job(move |storage| {
-            let _guard = guard;
-            job(storage)
-        })
-        .await
+        let create_permits = || Arc::new(Semaphore::new(1));
+        let permits =
+            self.storage.party_permits.lock().entry(party).or_insert_with(create_permits).clone();
+        self.run_limited_job(&permits, job).await
     }
 }
 
@@ -335,13 +396,15 @@ impl Storage {
             head,
             last_entry: Mutex::default(),
             is_write_behind: AtomicBool::new(false),
+            append_lock: Mutex::default(),
             unsaved_entries: Mutex::default(),
+            job_permits: JobPermits::default(),
             next_saved_epoch: Mutex::default(),
             lost_head_epoch: Mutex::default(),
             write_error: watch::Sender::default(),
             save_request: Notify::new(),
             backfill_request: Notify::new(),
-            party_locks: Mutex::default(),
+            party_permits: Mutex::default(),
             contradiction: Mutex::default(),
             retention_policy: Mutex::new(RetentionPolicy::new(epoch_seconds)),
             first_needed_epoch: watch::Sender::new(Epoch(u64::MAX)),
@@ -376,15 +439,15 @@ impl Storage {
         }
         let body_ids = summary.body_hashes.into_iter().map(|(epoch, hash)| BodyId { epoch, hash });
         let saved_epoch = summary.last_entry.as_ref().map_or(genesis, Entry::get_head).next_epoch;
-        let mut unsaved_entries = self.unsaved_entries.lock();
+        let _guard = self.append_lock.lock();
         if saved_epoch < std::mem::replace(&mut *self.next_saved_epoch.lock(), saved_epoch) {
             // After a gap, readers would take the lost entries for expired ones.
-            unsaved_entries.clear();
+            self.unsaved_entries.lock().clear();
             let head_epoch = self.head.borrow().next_epoch;
             let mut lost_head_epoch = self.lost_head_epoch.lock();
             *lost_head_epoch = head_epoch.max(*lost_head_epoch);
         }
-        if unsaved_entries.is_empty() {
+        if self.unsaved_entries.lock().is_empty() {
             self.publish_head(summary.last_entry, body_ids);
         }
         Ok(store)
@@ -401,16 +464,18 @@ impl Storage {
         self.head.send_replace(head);
     }
 
+    fn list_unsaved_entries(&self, first_epoch: Epoch, max_count: usize) -> Vec<Entry> {
+        let entries = self.unsaved_entries.lock();
+        let start_index = entries.partition_point(|entry| entry.epoch < first_epoch);
+        entries[start_index..].iter().take(max_count).cloned().collect()
+    }
+
     fn read_entries(
         &self,
         first_epoch: Epoch,
         max_count: usize,
     ) -> Result<Vec<Entry>, LedgerError> {
-        let mut unsaved: Vec<_> = (self.unsaved_entries.lock().iter())
-            .skip_while(|entry| entry.epoch < first_epoch)
-            .take(max_count)
-            .cloned()
-            .collect();
+        let mut unsaved = self.list_unsaved_entries(first_epoch, max_count);
         if unsaved.first().is_some_and(|entry| entry.epoch == first_epoch) {
             return Ok(unsaved);
         }
@@ -427,12 +492,12 @@ impl Storage {
         gap_policy: GapPolicy,
     ) -> Result<(), LedgerError> {
         self.use_store(|store| {
-            let mut unsaved_entries = self.unsaved_entries.lock();
+            let _guard = self.append_lock.lock();
             let verification = self.retain_valid_entries(&mut entries, gap_policy);
             if !entries.is_empty() {
-                let written = self.write_entries(store, &[&unsaved_entries[..], &entries].concat());
-                self.record_failure(written)?;
-                unsaved_entries.clear();
+                let batch = [&self.unsaved_entries.lock()[..], &entries].concat();
+                self.record_failure(self.write_entries(store, &batch))?;
+                self.unsaved_entries.lock().clear();
                 self.publish_entries(&entries);
             }
             verification
@@ -456,7 +521,8 @@ impl Storage {
             return self.write_bodies(&bodies);
         }
         let previous_head = *self.head.borrow();
-        let verification = self.append_unsaved_entries(entries, gap_policy);
+        let verification =
+            self.append_unsaved_entries(self.append_lock.lock(), entries, gap_policy);
         bodies.retain(is_needed);
         if *self.head.borrow() != previous_head || !bodies.is_empty() {
             self.save_later(bodies);
@@ -570,12 +636,12 @@ impl Storage {
 
     fn append_unsaved_entries(
         &self,
+        _append_guard: MutexGuard<'_, ()>,
         mut entries: Vec<Entry>,
         gap_policy: GapPolicy,
     ) -> Result<(), LedgerError> {
-        let mut unsaved_entries = self.unsaved_entries.lock();
         let verification = self.retain_valid_entries(&mut entries, gap_policy);
-        unsaved_entries.extend_from_slice(&entries);
+        self.unsaved_entries.lock().extend_from_slice(&entries);
         self.publish_entries(&entries);
         verification
     }
@@ -730,3 +796,6 @@ impl Storage {
         Ok(collection?)
     }
 }
+
+#[cfg(test)]
+mod tests;

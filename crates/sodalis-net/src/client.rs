@@ -13,6 +13,7 @@ use crate::message::count_bytes;
 use crate::paths::{DegradedPath, NodeAddress, PathSelector};
 use crate::time::TimeEstimator;
 use crate::time_budget::{TimeBudget, run_within_budget};
+use crate::timeouts::MAX_OVERLOAD_ALLOWANCE;
 use crate::tls::{ExpiredCertificate, TrustClock};
 use crate::{Backoff, CallError, Message, Peer, Request};
 
@@ -28,6 +29,9 @@ pub trait Transport: Send + Sync + 'static {
     fn find_path_selector(&self) -> Option<&PathSelector> {
         None
     }
+
+    /// Returns once the thread that serves the members' small calls has run the tasks that are ready.
+    async fn wait_for_member_thread(&self) {}
 
     /// Returns `None` if the transport verifies no certificates.
     fn find_trust_clock(&self) -> Option<&TrustClock> {
@@ -88,6 +92,25 @@ impl Client {
         if let Some(paths) = self.transport.find_path_selector() {
             paths.set_member_count(member_count);
         }
+    }
+
+    /// Delays the probes of `group`, whose nodes lack CPU time, by `allowance`. A group may have chosen
+    /// that value, so it is limited to [`MAX_OVERLOAD_ALLOWANCE`].
+    pub fn set_overload_allowance(&self, group: GroupId, allowance: Duration) {
+        if let Some(paths) = self.transport.find_path_selector() {
+            paths.set_overload_allowance(group, allowance.min(MAX_OVERLOAD_ALLOWANCE));
+        }
+    }
+
+    /// Returns what callers add to the timeouts and intervals of their polls of `group`.
+    pub fn get_overload_allowance(&self, group: GroupId) -> Duration {
+        (self.transport.find_path_selector())
+            .map_or(Duration::ZERO, |paths| paths.get_overload_allowance(group))
+    }
+
+    /// See [`Transport::wait_for_member_thread`].
+    pub async fn wait_for_member_thread(&self) {
+        self.transport.wait_for_member_thread().await;
     }
 
     /// Returns the paths from this process that are tunnelled, slow or down.

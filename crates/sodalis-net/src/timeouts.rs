@@ -157,6 +157,8 @@ pub const fn compute_load_allowance(member_count: usize) -> Duration {
     let millis = member_count.saturating_sub(100) as u64 * 2;
     from_millis(if millis < 1_600 { millis } else { 1_600 })
 }
+/// Limits what a group that lacks CPU time adds to that allowance, for itself and for its callers.
+pub const MAX_OVERLOAD_ALLOWANCE: Duration = from_millis(1_600);
 assert_increasing!(
     PROBE_TIMEOUT.saturating_add(compute_load_allowance(1_000)),
     CONNECTION_SILENCE_TIMEOUT
@@ -221,8 +223,8 @@ pub const MAX_POLL_RESPONSE_TIMEOUT: Duration = from_millis(4_000);
 pub const SPARE_UPLOAD_DELAY: Duration = from_millis(500);
 /// Returns that delay for a consortium in which the groups' backlogs of uploads differ by more. It
 /// leaves time for that upload before the groups stop waiting, 2 s after the seal deadline.
-pub const fn compute_spare_upload_delay(member_count: usize) -> Duration {
-    let millis = compute_load_allowance(member_count).as_millis() as u64;
+pub const fn compute_spare_upload_delay(load_allowance: Duration) -> Duration {
+    let millis = load_allowance.as_millis() as u64;
     SPARE_UPLOAD_DELAY.saturating_add(from_millis(if millis < 700 { millis } else { 700 }))
 }
 /// How long a handler waits for its node to get the shard, manifest or attempt that a call names.

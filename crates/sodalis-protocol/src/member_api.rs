@@ -40,6 +40,9 @@ pub struct GroupStatus {
     pub silent_groups: GroupSet,
     /// Whether the group's [fence](crate::restart) covers an epoch that is not final.
     pub is_fenced: bool,
+    /// What callers add to their timeouts and poll intervals, because most voters lack CPU time.
+    #[serde(default)]
+    pub overload_allowance_millis: u64,
 }
 
 impl GroupStatus {

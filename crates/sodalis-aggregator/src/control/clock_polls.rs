@@ -53,7 +53,7 @@ pub async fn measure_group_time(context: &NodeContext) -> Result<[u64; 2], CallE
             }
         }
     });
-    let measurement = context.voter_clocks.measure_time(queries);
+    let measurement = context.voter_clocks.measure_time(queries, context.get_overload_allowance());
     (measurement.await.map(|bounds| bounds.get_millis_range()))
         .ok_or_else(|| CallError::from_unavailability("a majority of the voters does not answer"))
 }
@@ -70,7 +70,8 @@ async fn poll_periodically(context: &NodeContext, group: GroupId) {
         let is_urgent = context.find_consortium_millis().is_none()
             || context.replica.get_state().get_fence().find_end_epoch().is_none();
         let age = context.time.lock().find_report(group).map(|(_, sent_at)| sent_at.elapsed());
-        let next_poll = sleep(if is_urgent { PROBE_INTERVAL } else { CLOCK_POLL_INTERVAL });
+        let interval = if is_urgent { PROBE_INTERVAL } else { CLOCK_POLL_INTERVAL };
+        let next_poll = sleep(interval + context.get_overload_allowance());
         if is_urgent
             || accuracy != ClockAccuracy::Accurate
             || age.is_none_or(|age| age >= IDLE_CLOCK_POLL_INTERVAL)
@@ -94,7 +95,8 @@ async fn poll_group(context: &NodeContext, group: GroupId) {
         context.client.update_trust_clock(&time);
     };
     let poll_voter = async |peer| {
-        let status = context.client.call_rpc(&peer, &GetGroupStatus, CLOCK_POLL_INTERVAL).await;
+        let timeout = CLOCK_POLL_INTERVAL + context.get_overload_allowance();
+        let status = context.client.call_rpc(&peer, &GetGroupStatus, timeout).await;
         status.map(|status| {
             context.time.lock().set_confirmed(group, status.is_time_confirmed);
             add_report(status.get_millis_range());

@@ -119,7 +119,8 @@ async fn probe_voter(
         // Another group can change the report at will, by changing its own.
         sleep(MIN_RETRY_DELAY).await;
         let idle_duration = context.compute_time_until_close().saturating_sub(SESSION_LEAD_TIME);
-        let due_time = send_time + idle_duration.clamp(PROBE_INTERVAL, IDLE_REPORT_INTERVAL);
+        let min_interval = PROBE_INTERVAL + context.get_group_overload_allowance() / 4;
+        let due_time = send_time + idle_duration.max(min_interval).min(IDLE_REPORT_INTERVAL);
         let _ = timeout_at(due_time, views.wait_for(|view| view.own_report != report)).await;
     }
 }

@@ -93,6 +93,9 @@ async fn propose_records(
     last_timeline: &watch::Sender<Option<Timeline>>,
 ) {
     let elected_at = Instant::now();
+    // An overload lengthens the views of the agreement like the timeouts of Raft.
+    let clock = context.replica.get_clock();
+    let scaled_election_time = clock.get_time();
     let mut signer = StatementSigner::default();
     let mut states = context.replica.watch_state();
     let mut store_changes = store.subscribe();
@@ -125,7 +128,7 @@ async fn propose_records(
             state: &state,
             store: &StatementStore::default(),
             unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
-            leadership_millis: elected_at.elapsed().as_millis() as u64,
+            leadership_millis: clock.compute_age(scaled_election_time).as_millis() as u64,
             arrivals: &arrivals,
             catch_up_millis,
             queue: &EvaluationQueue::new(),

@@ -43,6 +43,7 @@ pub async fn get_group_status(
         liveness: liveness.own_report.clone(),
         silent_groups: liveness.silent_groups,
         is_fenced: state.get_fence().covers(state.get_head().next_epoch),
+        overload_allowance_millis: context.get_group_overload_allowance().as_millis() as u64,
     })
 }
 

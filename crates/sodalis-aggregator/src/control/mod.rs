@@ -11,6 +11,7 @@ mod ledger_sync;
 mod liveness;
 mod member_api;
 mod metrics;
+mod overload;
 mod probes;
 mod progress;
 mod proposals;
@@ -72,6 +73,7 @@ pub fn start_control_plane(
     router.add_route(&timelines, |timelines, _, GetTimeline| ready(Ok(timelines.borrow().clone())));
     registry.register_collector(Box::new(metrics::ControlMetrics(context.clone())));
     tasks.spawn(speed_rounds::measure_periodically(context.clone()));
+    tasks.spawn(overload::measure_overload(context.clone()));
     tasks.spawn(context.disk_probe.clone().retry_failed_writes(context.host.clone()));
     tasks.spawn(health::log_failed_epochs(context.clone()));
     tasks.spawn(health::record_ledger_progress(context.clone()));

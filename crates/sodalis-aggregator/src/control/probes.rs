@@ -73,10 +73,12 @@ async fn create_response(
     if !delay.is_zero() {
         let mut statuses = context.replica.watch_status();
         let mut speeds = context.speed.history.subscribe();
+        let mut allowances = context.speed.own_overload_allowance.subscribe();
         tokio::select! {
             biased;
             _ = statuses.wait_for(|status| !status.is_caught_up) => {}
             _ = speeds.changed() => {}
+            _ = allowances.changed() => {}
             () = sleep(delay) => if let Some(view) = leader_view {
                 context.probes.min_roster_generation.store(view.roster_generation, Ordering::Relaxed);
             },
@@ -89,6 +91,7 @@ async fn create_response(
         progress: context.progress.create_report(),
         next_stored_epoch: context.ledger.get_next_saved_epoch(),
         speed: context.speed.history.borrow().clone(),
+        overload_allowance: *context.speed.own_overload_allowance.borrow(),
     };
     ProbeResponse { name: context.name.clone(), condition }
 }
@@ -140,7 +143,7 @@ pub async fn probe_nodes(context: Arc<NodeContext>) {
 /// Probes are frequent from so early on that a node that hung between epochs is found by the close.
 fn compute_leader_interval(context: &NodeContext) -> Duration {
     let duration = context.compute_time_until_close().saturating_sub(PROBE_TIMEOUT);
-    duration.clamp(PROBE_INTERVAL, IDLE_PROBE_INTERVAL)
+    duration.clamp(PROBE_INTERVAL + context.get_group_overload_allowance() / 4, IDLE_PROBE_INTERVAL)
 }
 
 async fn probe_node(

@@ -17,7 +17,9 @@ pub fn compute_stall_timeout(context: &NodeContext) -> Duration {
     // Another node must have time to evaluate the shards.
     let limit =
         Duration::from_millis(consortium.get_configuration(epoch).timing.vote_deadline_ms / 4);
-    COUNTERPART_TIMEOUT + limit.min(STALLED_EVALUATION_DELAY_PER_MEMBER * member_count)
+    COUNTERPART_TIMEOUT
+        + limit.min(STALLED_EVALUATION_DELAY_PER_MEMBER * member_count)
+        + 2 * context.get_group_overload_allowance()
 }
 
 /// Adds to `observations` the stalls that `detector` has found by `now`.
@@ -70,6 +72,7 @@ pub fn detect_delays(
             .saturating_sub(context.compute_time_since_close(epoch).unwrap_or_default());
         let detector = detectors.entry(epoch).or_insert_with(|| DelayDetector::new(now));
         detector.record_round_trip(context.liveness.estimate_round_trip_time());
+        detector.record_overload_allowance(context.get_group_overload_allowance());
         let (reports, has_endorsed) =
             (context.probes.list_progress_reports(), open.endorsement.is_some());
         if let Some(cause) =

@@ -73,8 +73,11 @@ async fn measure_each_epoch(context: &NodeContext, meter: &Meter<'_>, timing: Ti
             context.speed.is_epoch_late.store(true, Ordering::Relaxed);
             loop {
                 let unix_millis = close_millis + offset.as_millis() as u64;
-                run_round(context, meter, Round { kind: RoundKind::DuringEpoch, unix_millis })
-                    .await;
+                // If most voters lack CPU time, the results would be noise, and a demotion more work.
+                if context.get_group_overload_allowance().is_zero() {
+                    run_round(context, meter, Round { kind: RoundKind::DuringEpoch, unix_millis })
+                        .await;
+                }
                 offset *= 3;
                 sleep_until(close_time + offset).await;
             }

@@ -41,7 +41,8 @@ pub async fn send_statement_sets(
             let mut set = set.clone();
             receipts.get(&peer).into_iter().for_each(|receipt| set.omit_known_parts(receipt));
             calls.push(async move {
-                let response = context.client.call_rpc(&peer, &set, STATEMENT_TIMEOUT).await;
+                let timeout = STATEMENT_TIMEOUT + context.get_overload_allowance();
+                let response = context.client.call_rpc(&peer, &set, timeout).await;
                 if let Ok(StatementReceipt { conflicting_generation: Some(known), .. }) = response {
                     conflicts.lock().push((set.roster.generation, known));
                 }
@@ -53,7 +54,11 @@ pub async fn send_statement_sets(
                 && set.epochs.is_empty()
                 && !context.compute_time_until_close().is_zero()
                 && list_recipients(context, &receipts).iter().eq(receipts.keys());
-            let interval = if is_settled { IDLE_STATEMENT_INTERVAL } else { STATEMENT_INTERVAL };
+            let interval = if is_settled {
+                IDLE_STATEMENT_INTERVAL
+            } else {
+                STATEMENT_INTERVAL + context.get_group_overload_allowance() / 2
+            };
             tokio::select! {
                 biased;
                 Some((response, peer, call_time)) = calls.next() => if let Ok(receipt) = response {

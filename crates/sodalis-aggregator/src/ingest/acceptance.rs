@@ -92,7 +92,10 @@ impl AcceptanceTask {
         self.wait_for_close().await;
         let record = Record::Accept { epoch, member: member.clone(), submission_id };
         let mut backoff = context.client.create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        while context.replica.get_state().is_accepting(epoch)
+        // A node that had the header earlier may have committed the record.
+        while let state = context.replica.get_state()
+            && state.is_accepting(epoch)
+            && !state.is_accepted(epoch, member, submission_id)
             && self.records.submit_item((), record.clone()).await.is_err()
         {
             backoff.wait_before_retry().await;

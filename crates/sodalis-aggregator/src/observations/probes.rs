@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub struct NodeCondition {
     /// The first epoch that the node's ledger lacks.
     pub next_stored_epoch: Epoch,
     pub speed: SpeedHistory,
+    #[serde(default)]
+    pub overload_allowance: Duration,
 }
 
 #[derive(Default)]
@@ -86,6 +89,11 @@ impl Probes {
     /// Returns the newest configuration version that a majority of the voters has.
     pub fn compute_majority_version(&self, status: &ReplicaStatus) -> Option<u32> {
         self.compute_majority_value(status, |condition| condition.configuration_version)
+    }
+
+    /// Returns the overload allowance that a majority of the voters has reached.
+    pub fn compute_majority_allowance(&self, status: &ReplicaStatus) -> Option<Duration> {
+        self.compute_majority_value(status, |condition| condition.overload_allowance)
     }
 
     /// Forgets the liveness of every node, and everything about the nodes that are no longer probed.

@@ -1,8 +1,10 @@
 //! This node's measurements of itself, and the state that selects the next ones.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sodalis_protocol::epoch::{Measurement, Round, SpeedHistory};
 use tokio::sync::watch;
 
@@ -31,6 +33,10 @@ pub struct OwnSpeed {
     /// Whether the last epoch was slow. The leader's value replaces it, so that all nodes run the same
     /// round of measurements.
     pub was_epoch_slow: AtomicBool,
+    /// Follows the time for which this node's threads wait for a core.
+    pub own_overload_allowance: watch::Sender<Duration>,
+    /// The `own_overload_allowance` that a majority of the voters has reached.
+    pub group_overload_allowance: Mutex<Duration>,
 }
 
 impl OwnSpeed {

@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 /// The requests that arrive within this time after a measurement's start share the next one.
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
+/// An overload lengthens that interval to about one scheduling delay, because Raft's thread sends the queries.
+const OVERLOAD_ALLOWANCE_DIVISOR: u32 = 8;
 /// If the clocks of a majority differ by more, the other voters are awaited.
 const MAX_SKEW_MILLIS: u64 = 20;
 /// How long each of them is awaited.
@@ -31,11 +33,14 @@ impl VoterClocks {
     pub fn measure_time<Query: Future<Output = Option<u64>> + Send + 'static>(
         &self,
         queries: impl Iterator<Item = Query>,
+        overload_allowance: Duration,
     ) -> Measurement {
         let (mut last, now) = (self.0.lock(), Instant::now());
+        let interval =
+            MIN_MEASUREMENT_INTERVAL.max(overload_allowance / OVERLOAD_ALLOWANCE_DIVISOR);
         let start_time = match &*last {
             Some((start_time, measurement)) if *start_time > now => return measurement.clone(),
-            Some((start_time, _)) => now.max(*start_time + MIN_MEASUREMENT_INTERVAL),
+            Some((start_time, _)) => now.max(*start_time + interval),
             None => now,
         };
         let queries = Vec::from_iter(queries);
@@ -99,7 +104,7 @@ mod tests {
                 response
             });
             let start_time = Instant::now();
-            let bounds = VoterClocks::default().measure_time(queries).await;
+            let bounds = VoterClocks::default().measure_time(queries, Duration::ZERO).await;
             let min_millis = bounds.map(|it| it.get_millis_range()[0]);
             assert_eq!(
                 (start_time.elapsed().as_millis() as u64, min_millis),
@@ -115,7 +120,9 @@ mod tests {
         let measure_time = || {
             let query_count = query_count.clone();
             let query = async move { Some(NOW + query_count.fetch_add(1, Ordering::Relaxed)) };
-            clocks.measure_time([query].into_iter()).map(|it| it.unwrap().get_millis_range()[0])
+            clocks
+                .measure_time([query].into_iter(), Duration::ZERO)
+                .map(|it| it.unwrap().get_millis_range()[0])
         };
         assert_eq!(measure_time().await, NOW);
         assert_eq!(join_all((0..100).map(|_| measure_time())).await, [NOW + 1; 100]);

@@ -1,12 +1,13 @@
 //! The nodes that a process knows, as targets and as forwarders of tunnels.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sodalis_base::{GroupId, Party, PerGroup};
 use tokio::time::Instant;
 
 use super::Route;
-use crate::timeouts::MAX_TUNNEL_SEARCH_INTERVAL;
+use crate::timeouts::{MAX_TUNNEL_SEARCH_INTERVAL, compute_load_allowance};
 use crate::{Peer, RateLimiter};
 
 /// The budget of repeated searches that find no tunnel, for all nodes of one group. It exceeds what one
@@ -44,6 +45,8 @@ pub struct Directory {
     tunnels: BTreeMap<Peer, Route>,
     /// The gateways that call the nodes at the same time.
     pub member_count: usize,
+    /// See [`Client::set_overload_allowance`](crate::Client::set_overload_allowance).
+    pub overload_allowances: PerGroup<Duration>,
 }
 
 impl Directory {
@@ -55,6 +58,15 @@ impl Directory {
     ) -> bool {
         let nodes = nodes.into_iter().map(|node| (node.address, node.is_forwarder)).collect();
         std::mem::replace(&mut self.nodes[group], nodes) != self.nodes[group]
+    }
+
+    /// Returns what lengthens the timeouts and intervals of the probes of `peer`.
+    pub fn compute_load_allowance(&self, peer: &Peer) -> Duration {
+        let overload_allowance = match peer.party {
+            Party::Group(group) => self.overload_allowances[group],
+            Party::Member(_) => Duration::ZERO,
+        };
+        compute_load_allowance(self.member_count) + overload_allowance
     }
 
     pub fn list_peers(&self) -> impl Iterator<Item = Peer> {

@@ -15,6 +15,7 @@ mod tests;
 mod tunnel;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -179,6 +180,14 @@ impl PathSelector {
 
     pub fn set_member_count(&self, member_count: usize) {
         self.directory.lock().member_count = member_count;
+    }
+
+    pub fn set_overload_allowance(&self, group: GroupId, allowance: Duration) {
+        self.directory.lock().overload_allowances[group] = allowance;
+    }
+
+    pub fn get_overload_allowance(&self, group: GroupId) -> Duration {
+        self.directory.lock().overload_allowances[group]
     }
 
     pub fn list_degraded_paths(&self) -> Vec<DegradedPath> {

@@ -199,7 +199,7 @@ impl Path {
     }
 
     fn get_load_allowance(&self) -> Duration {
-        compute_load_allowance(self.directory.lock().member_count)
+        self.directory.lock().compute_load_allowance(&self.direct.peer)
     }
 
     pub fn record_use(&self, now: Instant) {

@@ -119,6 +119,20 @@ async fn queue_at_a_node_starts_a_search_for_a_tunnel_only_in_a_small_consortium
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn queue_at_a_node_starts_no_search_only_if_its_own_group_reports_an_overload() {
+    for (overloaded_group, is_search_expected) in [(GroupId::A, true), (GroupId::B, false)] {
+        let links = Arc::new(QueuedLinks::default());
+        let paths = PathSelector::new(links.clone());
+        let create_node = |name: &str| NodeAddress { address: name.into(), is_forwarder: true };
+        paths.set_group_nodes(GroupId::B, ["b1", "b2"].map(create_node));
+        paths.set_overload_allowance(overloaded_group, crate::timeouts::MAX_OVERLOAD_ALLOWANCE);
+        call_target(&paths).await;
+        let has_searched = links.forwarder_call_count.load(Relaxed) > 0;
+        assert_eq!(has_searched, is_search_expected, "overloaded_group={overloaded_group}");
+    }
+}
+
 /// Records the connections of tunnels. Each packet to b2 takes `target_delay`, on every route.
 #[derive(Default)]
 struct RecordingLinks {

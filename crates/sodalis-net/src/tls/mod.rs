@@ -228,6 +228,10 @@ impl Transport for TlsTransport {
         self.paths.send_request(peer, request).await
     }
 
+    async fn wait_for_member_thread(&self) {
+        self.endpoint.threads.wait_for_member_thread().await;
+    }
+
     fn find_path_selector(&self) -> Option<&PathSelector> {
         Some(&self.paths)
     }

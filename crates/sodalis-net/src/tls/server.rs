@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sodalis_base::Party;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -115,7 +116,14 @@ impl Server {
         &self,
         socket: std::net::TcpStream,
     ) -> io::Result<(Connection<ServerStream>, Purpose, (Reservation, OwnedSemaphorePermit))> {
-        let handshake = self.endpoint.accept_client(TcpStream::from_std(socket)?);
+        let socket = TcpStream::from_std(socket)?;
+        let handshake = async {
+            // After a stall of this process, most connections in its backlog have been abandoned.
+            if socket.ready(Interest::READABLE).await?.is_read_closed() {
+                return Err(io::Error::other("the client closed it before the handshake"));
+            }
+            self.endpoint.accept_client(socket).await
+        };
         let (connection, purpose) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let party = &connection.remote.party;
         let scope = match purpose.get_workload() {

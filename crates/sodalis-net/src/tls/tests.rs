@@ -465,3 +465,29 @@ async fn peer_with_the_previous_wire_protocol_is_refused_with_the_cause() {
         tokio::join!(endpoint.accept_client(listener.accept().await.unwrap().0), connect);
     assert_error_contains(result, "shares no protocol version");
 }
+
+#[tokio::test]
+async fn connection_that_was_abandoned_in_the_backlog_gets_no_handshake() {
+    let fixture = Fixture::start_servers(|_| {}).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { party: SERVER, address: listener.local_addr().unwrap().to_string() };
+    let client = Client::new(fixture.create_transport(&get_member(0)));
+    client.prepare_connection(&peer, Lane::Control);
+    let mut recorder = listener.accept().await.unwrap().0;
+    let mut client_hello = vec![0; 5];
+    recorder.read_exact(&mut client_hello).await.unwrap();
+    client_hello.resize(5 + usize::from(u16::from_be_bytes([client_hello[3], client_hello[4]])), 0);
+    recorder.read_exact(&mut client_hello[5..]).await.unwrap();
+
+    for is_abandoned in [false, true] {
+        // The server shares this thread, so it accepts the connection only after these calls.
+        let mut socket = std::net::TcpStream::connect(&fixture.peer.address).unwrap();
+        std::io::Write::write_all(&mut socket, &client_hello).unwrap();
+        if is_abandoned {
+            socket.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        socket.set_nonblocking(true).unwrap();
+        let first_byte = TcpStream::from_std(socket).unwrap().read_u8().await;
+        assert_eq!(first_byte.is_err(), is_abandoned, "{first_byte:?}");
+    }
+}

@@ -82,6 +82,13 @@ impl IoThreads {
         }
     }
 
+    pub async fn wait_for_member_thread(&self) {
+        if let Some(runtimes) = self.runtimes.get() {
+            // A task from another thread would overtake the local queue. It fails only at a shutdown.
+            let _ = runtimes.members.spawn(tokio::task::yield_now()).await;
+        }
+    }
+
     /// This process's own party has no budget.
     pub fn find_budget(&self, party: &Party, workload: Workload) -> Option<Arc<TimeBudget>> {
         if *party == self.own_party {

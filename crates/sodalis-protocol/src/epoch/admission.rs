@@ -5,6 +5,7 @@
 //! endorses aborting those that have waited too long. See `journal/overload.md`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::{EpochState, GroupState, Planner};
 use crate::Epoch;
@@ -13,6 +14,10 @@ use crate::config::Timing;
 /// The epochs whose manifest is decided but not admitted, each with the Unix milliseconds at which
 /// the leader first saw that. Volatile.
 pub type EvaluationQueue = BTreeMap<Epoch, u64>;
+
+/// An evaluation counts as timed out this long before its deadline, so that no other group's clock or
+/// abort frees its slot before the queue is shed.
+const TIMEOUT_LEAD_MILLIS: u64 = 500;
 
 /// Returns 1 by default. Epochs shorter than an eighth of `vote_deadline_ms` get more slots,
 /// because the round trips between the groups make them overlap even on idle cores.
@@ -46,7 +51,18 @@ impl Planner<'_> {
 
     /// The whole queue is shed with its oldest epoch, so that the next one starts without a backlog.
     pub(super) fn is_shed(&self, epoch: Epoch) -> bool {
-        let max_wait_millis = get_max_wait_millis(&self.consortium.get_configuration(epoch).timing);
+        let timing = self.consortium.get_configuration(epoch).timing;
+        // An epoch whose manifest was late would get no more time than the one that is about to time out.
+        let is_timing_out = |(&earlier, open): (&Epoch, &Arc<EpochState>)| {
+            open.manifest.is_some()
+                && awaits_result(open)
+                && self.get_millis_since_close(earlier) + TIMEOUT_LEAD_MILLIS
+                    >= timing.vote_deadline_ms
+        };
+        let max_wait_millis = match self.state.get_open_epochs().range(..epoch).any(is_timing_out) {
+            true => get_max_wait_millis(&timing) / 3 * 2,
+            false => get_max_wait_millis(&timing),
+        };
         let is_overdue = |start: &u64| self.unix_millis.saturating_sub(*start) >= max_wait_millis;
         self.queue.contains_key(&epoch) && self.queue.values().any(is_overdue)
     }

@@ -16,6 +16,8 @@ const IDLE_ROUND_TRIP_COUNT: u32 = 25;
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time, a stalled evaluator may lose its shards.
 const MAX_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The overload allowances that lengthen either timeout.
+const OVERLOAD_ALLOWANCE_FACTOR: u32 = 3;
 /// A group that has been too busy to report does so this long before the endorsement deadline. That
 /// is too late for the epoch, but it makes another group the spare.
 const FINAL_REPORT_LEAD_TIME: Duration = Duration::from_secs(1);
@@ -36,6 +38,8 @@ pub struct DelayDetector {
     start_time: Duration,
     endorsement_time: Option<Duration>,
     idle_timeout: Duration,
+    /// The highest overload allowance of the group since `start_time`.
+    overload_allowance: Duration,
     /// Each node's [`NodeProgress::busy_time`] when it was first seen.
     initial_busy_times: BTreeMap<Name, Duration>,
     /// The longest time for which one node has been busy since `start_time`.
@@ -49,6 +53,7 @@ impl DelayDetector {
             start_time,
             endorsement_time,
             idle_timeout: MAX_IDLE_TIMEOUT,
+            overload_allowance: Duration::ZERO,
             initial_busy_times,
             max_busy_time,
         }
@@ -59,6 +64,11 @@ impl DelayDetector {
     pub fn record_round_trip(&mut self, round_trip_time: Duration) {
         let timeout = MIN_IDLE_TIMEOUT.max(IDLE_ROUND_TRIP_COUNT * round_trip_time);
         self.idle_timeout = self.idle_timeout.min(timeout);
+    }
+
+    /// A group that lacks CPU time waits longer, because further triples would add to its load.
+    pub fn record_overload_allowance(&mut self, allowance: Duration) {
+        self.overload_allowance = self.overload_allowance.max(allowance);
     }
 
     /// Adds the nodes' current `reports`, and returns the cause of a delay if there is one.
@@ -85,7 +95,7 @@ impl DelayDetector {
             Some(endorsement_time) => (DelayCause::Undecided, endorsement_time + self.idle_timeout),
             None => (DelayCause::Idle, self.start_time + self.max_busy_time + scaled_timeout),
         };
-        if now >= report_time {
+        if now >= report_time + OVERLOAD_ALLOWANCE_FACTOR * self.overload_allowance {
             return Some(cause);
         }
         (time_until_deadline <= FINAL_REPORT_LEAD_TIME).then_some(DelayCause::Deadline)

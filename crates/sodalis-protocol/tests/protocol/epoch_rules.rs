@@ -114,6 +114,17 @@ fn epoch_that_waits_too_long_for_the_slot_is_shed_and_the_next_is_admitted() {
 }
 
 #[test]
+fn epoch_with_a_late_manifest_is_shed_only_behind_a_long_evaluation_that_times_out() {
+    for (manifest_millis, expected) in [(14_000, [2].as_slice()), (16_000, &[1])] {
+        let mut groups = create_accepting_groups(3);
+        for offset_millis in [500, manifest_millis, 19_400, 19_600] {
+            assert_eq!(list_evaluated_indexes(&mut groups, offset_millis), [0]);
+        }
+        assert_eq!(list_evaluated_indexes(&mut groups, 20_500), expected);
+    }
+}
+
+#[test]
 fn outage_of_one_group_does_not_count_as_overload() {
     for (is_evaluation_started, end_millis) in [(true, 18_400), (false, 18_400), (true, 27_000)] {
         let mut groups = create_accepting_groups(3);

@@ -71,6 +71,10 @@ impl Transport for Process {
         pending().await
     }
 
+    async fn wait_for_member_thread(&self) {
+        self.machine.use_cpu(Duration::ZERO, true).await;
+    }
+
     fn find_path_selector(&self) -> Option<&PathSelector> {
         Some(&self.paths)
     }

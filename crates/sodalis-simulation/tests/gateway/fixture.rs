@@ -395,6 +395,7 @@ impl Fixture {
             liveness: Default::default(),
             silent_groups: Default::default(),
             is_fenced: false,
+            overload_allowance_millis: 0,
             epoch_to_announce: self.state.lock().epoch_to_announce,
         }
     }

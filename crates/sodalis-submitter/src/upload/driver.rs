@@ -271,13 +271,18 @@ impl UploadDriver {
     /// Returns how long a node may hold a poll that the seal waits for.
     fn get_poll_duration(&self) -> Duration {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
-        (POLL_DURATION_PER_MEMBER * member_count as u32).clamp(MIN_POLL_DURATION, CATCH_UP_TIMEOUT)
+        let duration = MIN_POLL_DURATION.max(POLL_DURATION_PER_MEMBER * member_count as u32);
+        CATCH_UP_TIMEOUT.min(duration + self.get_overload_allowance())
+    }
+
+    fn get_overload_allowance(&self) -> Duration {
+        self.uploader.client.get_overload_allowance(self.group)
     }
 
     /// Returns how long a node may hold a poll, and when the poll times out.
     ///
     /// A larger consortium is polled less often, so a group's poll rate is bounded. So is a group that
-    /// has done its part, or is past its seal deadline. A timeout moves the header to a node that
+    /// has done its part, is past its seal deadline, or is overloaded. A timeout moves the header to a node that
     /// repeats its checks, which is urgent only before the `Accept`.
     fn compute_poll_times(&self, response_timeout: Duration) -> (Duration, Duration) {
         let member_count = self.uploader.consortium.get_configuration(self.epoch).members.len();
@@ -290,7 +295,10 @@ impl UploadDriver {
             .max(MAX_OVERDUE_POLL_DURATION.min(overdue_duration / 2));
         let allowance =
             compute_load_allowance(member_count) / (2 - u32::from(self.has_acceptance()));
-        (wait_duration, wait_duration + response_timeout + allowance)
+        (
+            wait_duration,
+            wait_duration + response_timeout + allowance + self.get_overload_allowance(),
+        )
     }
 
     /// Returns when the budget allows a poll that is due at `time`, whatever its cause.
@@ -375,7 +383,9 @@ impl UploadDriver {
                 let is_new_acceptance = acceptance.is_some() && !self.has_acceptance();
                 if let Some(acceptance) = acceptance {
                     let consortium = &self.uploader.consortium;
-                    self.progress.send_modify(|it| it.add_acceptance(acceptance, consortium));
+                    let allowance = self.uploader.get_common_overload_allowance(self.epoch);
+                    self.progress
+                        .send_modify(|it| it.add_acceptance(acceptance, consortium, allowance));
                     self.state.handle_acceptance();
                 }
                 if is_certified {

@@ -11,12 +11,14 @@ mod state;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use sodalis_net::{Client, Peer, RateLimiter};
 use sodalis_protocol::epoch::Roster;
+use sodalis_protocol::liveness::find_second_highest;
 use sodalis_protocol::member_api::{Submit, UploadShards};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::submission::{Receipt, SubmissionHeader};
@@ -138,6 +140,13 @@ impl Uploader {
         let mut counts = groups.map(|group| rosters[group].list_live_nodes().count());
         counts.sort();
         counts[1]
+    }
+
+    /// Returns the overload allowance that two groups of `epoch` report, which no single group can choose.
+    fn get_common_overload_allowance(&self, epoch: Epoch) -> Duration {
+        let groups = self.get_groups(epoch).into_iter();
+        find_second_highest(groups.map(|it| self.client.get_overload_allowance(it)))
+            .unwrap_or_default()
     }
 
     fn get_groups(&self, epoch: Epoch) -> GroupSet {

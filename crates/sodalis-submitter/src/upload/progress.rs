@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use sodalis_net::timeouts::compute_spare_upload_delay;
+use sodalis_net::timeouts::{compute_load_allowance, compute_spare_upload_delay};
 use sodalis_protocol::acceptance::{Acceptance, AcceptanceCertificate};
 use sodalis_protocol::{Consortium, GroupId, GroupSet, Signed};
 use tokio::time::Instant;
@@ -30,11 +31,14 @@ impl UploadProgress {
         &mut self,
         acceptance: Signed<Acceptance>,
         consortium: &Consortium,
+        overload_allowance: Duration,
     ) {
         let configuration = consortium.get_configuration(acceptance.epoch);
         self.acceptances.insert(acceptance.group, acceptance);
         if self.acceptances.len() + 1 == configuration.get_quorums().acceptance {
-            let delay = compute_spare_upload_delay(configuration.members.len());
+            let allowance =
+                compute_load_allowance(configuration.members.len()) + overload_allowance;
+            let delay = compute_spare_upload_delay(allowance);
             self.schedule_spare_upload(Instant::now() + delay);
         }
         if self.certificate.is_none() {

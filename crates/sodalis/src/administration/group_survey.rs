@@ -116,6 +116,7 @@ mod tests {
                 },
                 silent_groups: GroupSet::default(),
                 is_fenced: false,
+                overload_allowance_millis: 0,
             };
             (group, Ok((Peer { party: Party::Group(group), address: String::new() }, status)))
         };

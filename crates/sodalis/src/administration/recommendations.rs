@@ -9,6 +9,8 @@ const MAX_MEMBER_COUNTS: [usize; 4] = [200, 500, 1000, 2000];
 /// With more members, the default layout's uploads fill the links of eight nodes a group. With 400, the
 /// large layout's gates overload three nodes; see `journal/four-groups-on-machines.md`.
 const MAX_DEFAULT_LAYOUT_MEMBER_COUNT: usize = 1000;
+/// No larger consortium has published most of its epochs on real machines; see `docs/performance.md`.
+const MAX_TESTED_MEMBER_COUNT: usize = 400;
 
 fn recommend_min_reporters(member_count: usize) -> usize {
     MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
@@ -62,6 +64,12 @@ pub fn list_recommendations(configuration: &Configuration) -> Vec<String> {
         )),
         _ => {}
     }
+    if member_count > MAX_TESTED_MEMBER_COUNT {
+        recommendations.push(format!(
+            "test the groups' machines with {member_count} members first; this release is known to \
+             work with up to {MAX_TESTED_MEMBER_COUNT}, and most epochs of its tests with 2,000 have failed"
+        ));
+    }
     recommendations
 }
 
@@ -93,7 +101,9 @@ mod tests {
             configuration.members = names.map(|name| (name, member.clone())).collect();
             configuration.min_reporters = min_reporters;
             configuration.layout = LayoutParameters::default().apply_preset(preset);
-            let actual = list_recommendations(&configuration);
+            let mut actual = list_recommendations(&configuration);
+            let size_warning = actual.pop_if(|text| text.contains("known to work with up to 400"));
+            assert_eq!(size_warning.is_some(), member_count > 400, "member_count={member_count}");
             let is_expected = actual.len() == expected.len()
                 && actual.iter().zip(expected).all(|(text, part)| text.contains(part));
             assert!(is_expected, "member_count={member_count}: {actual:?}");

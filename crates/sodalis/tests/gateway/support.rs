@@ -101,6 +101,7 @@ impl Transport for Disconnected {
             liveness: Default::default(),
             silent_groups: Default::default(),
             is_fenced: false,
+            overload_allowance_millis: 0,
             epoch_to_announce: None,
         };
         Ok(Message { body: encode_message(&status).into(), attachments: Vec::new() })

@@ -1,0 +1,57 @@
+//! A consortium whose nodes have little CPU time to spare recovers from a backlog by itself.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sodalis_protocol::GroupSet;
+use sodalis_protocol::testing::TestConsortium;
+use sodalis_simulation::cluster::{Cluster, ClusterShape};
+use sodalis_simulation::faults::Fault;
+use sodalis_simulation::world::{Capacity, run_simulation};
+
+/// How far the nodes are from their limit. A costly message stands for the messages of many members.
+struct Load {
+    member_count: usize,
+    message_cpu_micros: u64,
+    competitor_count: u32,
+}
+
+/// Pauses all nodes once. The epoch before that must be complete, and so must those that close
+/// afterwards.
+fn check_recovery(load: Load, pause: Duration) {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let message_cpu_time = Duration::from_micros(load.message_cpu_micros);
+        world.set_capacity(Capacity { message_cpu_time, ..Capacity::REFERENCE });
+        let shape = ClusterShape { member_count: load.member_count, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+        let nodes = Vec::from_iter(cluster.nodes.iter_values().flatten());
+        for node in &nodes {
+            node.conditions.send_modify(|it| it.cpu_competitor_count = load.competitor_count);
+        }
+        let epoch = cluster.get_current_epoch();
+        cluster.check_promises(epoch..epoch + 1).await;
+        cluster.sleep_until_offset(-1_000).await;
+        join_all(nodes.iter().map(|node| Fault::Pause.inject_into(node, pause))).await;
+        let epoch = cluster.get_current_epoch();
+        cluster.check_promises(epoch..epoch + 3).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn backlog_after_a_pause_of_all_nodes_fails_no_later_epoch() {
+    let load = Load { member_count: 12, message_cpu_micros: 190, competitor_count: 9 };
+    check_recovery(load, Duration::from_secs(16));
+}
+
+/// A node spends as much CPU time on each member's messages as on those of 70 in the reference cluster.
+#[test]
+#[ignore = "extended: 70 members take minutes"]
+fn overload_of_many_members_ends_after_a_pause_of_any_length() {
+    for pause_seconds in [6, 16, 46] {
+        let load = Load { member_count: 70, message_cpu_micros: 130, competitor_count: 7 };
+        check_recovery(load, Duration::from_secs(pause_seconds));
+    }
+}

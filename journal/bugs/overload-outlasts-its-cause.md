@@ -1,0 +1,57 @@
+# An overload sustained itself
+
+**Fixed.** Release 0.4.0 has it too.
+
+- **Found by** an independent model that tested under load. 130 members published in 2 to 3 s, on nodes that shared one contended core. After one pause of all nodes for 16 s, every epoch failed, with over 70 elections in 70 s.
+
+## Trace
+
+60 members ran on a development build, and the 12 nodes shared one core with six busy loops, which left them 6.6 CPU-seconds in an epoch. These are the nodes' CPU-seconds in one epoch:
+
+| State | Raft's thread | The members' thread | Handshakes and shares | Circuits | Elections |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Healthy | 2.0 | 0.4 | 0.5 | 0.3 | 0 |
+| Collapsed | 2.2 | 1.9 | 1.7 | 0.3 | 17 to 22 |
+
+So the circuits were no part of it. Once every thread is runnable, each waits 100 to 300 ms for the core, and every fixed timeout expires:
+
+- Gateways probe each node whose answer takes 200 ms, search for tunnels, and move their headers after 400 ms. Each node that gets a header proposes its `Accept` again.
+- Each status poll makes a node query its voters' clocks, on Raft's thread.
+- Heartbeats miss the election timeout. Nodes count each other as down or slow, so shards move and are sent again.
+- The agreement changes its view after 0.5 s or 1 s, and delayed epochs start all triples.
+
+That work alone exceeded the core, so the waits never ended. After a pause, the nodes also ran the handshakes of all connections that had been abandoned in their backlog.
+
+## Fix
+
+The timeouts already had an allowance for the number of members. A measured *overload allowance* now adds to it.
+
+- Each node measures how long its control thread and its members' thread wait for a core. The allowance is eight times the excess of the median of five samples over 40 ms, up to 1.6 s, and lasts 12 s.
+- A node uses its own value, or that of a majority of its voters if that is higher. It lengthens the timeouts of probes, statements and delay reports, and the intervals of probes, batches and clock queries.
+  While most voters have one, a late epoch starts no measurement of speed, and so demotes no node.
+- Raft's clock runs slower, so that its election timeout grows by the allowance, and its lease and heartbeat interval in proportion. The agreement's views use the same clock.
+- A group reports the majority's value in its status. A gateway adds it to its polls, timeouts and path probes for that group. It delays its upload to the spare only by the value that two groups report.
+- A node proposes no `Accept` that is committed, and closes an abandoned connection without a handshake.
+
+| Option | Verdict |
+| --- | --- |
+| Gateways measure the groups' response times | Not built. Their own CPU load, and so the member's traffic, would change the times of their calls. |
+| Slow down while the ledger lags | Not built. That also delays the tunnels and retries that end a partition. |
+| Nodes answer "busy" | Not built. A refusal costs as much as most of these calls, and 0.4.0's gateways would answer it by moving the header. |
+| Slow Raft's clock only by the majority's value | Built and dropped. Nodes with a two-hundredth of their cores then missed P8. |
+| Lower the priority of the members' thread | Not built. It protects Raft, but leaves the polls and handshakes. |
+
+## Cost
+
+While a group lacks CPU time, and for 12 s afterwards, it and its gateways notice a fault up to 1.6 s later. A faulty party can cause that by loading the nodes. A leader that alone waits over about 130 ms sends fewer heartbeats, and may be replaced; that follows from the code. An idle node wakes one more thread every 0.6 s.
+Two messages have a new field. A process of 0.4.0 ignores it and reports no allowance, so it keeps its old timeouts.
+
+## Tests
+
+`backlog_after_a_pause_of_all_nodes_fails_no_later_epoch` and the extended `overload_of_many_members_ends_after_a_pause_of_any_length`, in `sodalis-simulation/tests/overload.rs`.
+With the second one's load and a pause of 16 s, these were the seconds to each result. The pause starts 1 s before the third close.
+
+| Code | Close to result, by epoch |
+| --- | --- |
+| Without the allowance | 8, 8, and then six failures, until the run ended |
+| With it, before Raft's clock followed it | 6, 6, one failure, 13, 6, 5, 3, 4 |
