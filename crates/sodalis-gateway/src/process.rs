@@ -165,7 +165,11 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         never = notify_watchdog(&views.blocklist) => match never {},
         never = follow_reloads(reload_signal, &views, collector.as_ref()) => match never {},
     };
-    if let Err(error) = views.prepare_exit().await {
+    let preparation = match termination {
+        Termination::Restart => views.prepare_restart().await,
+        _ => views.prepare_exit().await,
+    };
+    if let Err(error) = preparation {
         tracing::error!("the outputs cannot keep their entries through a restart: {error:#}");
         termination = Termination::Stop;
     }

@@ -104,9 +104,15 @@ impl MaterializedViews {
         status
     }
 
+    /// Like [`Self::prepare_restart`], for a process without a successor that renews nftables timeouts.
+    pub async fn prepare_exit(&self) -> anyhow::Result<()> {
+        self.blocklist.renew_nftables_timeouts().await;
+        self.prepare_restart().await
+    }
+
     /// Empties the outputs that neither the next process nor `--withdraw` will know. Fails if the
     /// configuration is invalid. [`Self::run_tasks`] must have ended.
-    pub async fn prepare_exit(&self) -> anyhow::Result<()> {
+    pub async fn prepare_restart(&self) -> anyhow::Result<()> {
         let result = match GatewayConfig::read_file(&self.reloader.start_config.path) {
             Ok(config) => {
                 self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await;

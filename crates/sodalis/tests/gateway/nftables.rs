@@ -190,15 +190,17 @@ fn difference_that_is_refused_once_is_repeated_without_loading_the_whole_list() 
 }
 
 #[test]
-#[should_panic(expected = "expires early")]
 fn elements_of_a_long_list_last_until_their_expiry_after_an_exit() {
-    let container = Container::start_process().expect("expires early, but nft cannot show it here");
+    let Some(container) = Container::start_process() else { return };
     let settings = container.format_settings("max_script_entries = 0", "true");
     let gateway = TestGateway::start_in(container.directory.clone(), &settings);
     gateway.publish_sources(create_scanners(100));
     container.wait_for_list(&gateway);
     gateway.reload_settings(&format!("blocklist.expiry_seconds = 7200\n{settings}"));
     gateway.prepare_exit().unwrap();
-    let extended_count = container.run_nft("list ruleset").matches(" timeout 1h").count();
-    assert_eq!(extended_count, 100, "an element expires early");
+    // The output's task still runs in this test, and may interrupt the renewal and then repeat it.
+    wait_until("no element expires early", || {
+        let ruleset = container.run_nft("list ruleset");
+        (ruleset.matches(" timeout 1h").count() == 100 && is_load_complete(&ruleset)).then_some(())
+    });
 }

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use sodalis_blocklist::{Blocklist, BlocklistSummary, OutputPolicy, OutputSettings};
 use tokio::sync::watch;
@@ -60,6 +61,27 @@ impl BlocklistService {
             never = self.run_output_tasks() => never,
             never = self.record_outputs() => never,
             never = self.save_selections_periodically() => never,
+        }
+    }
+
+    /// Gives each element that differences have loaded the expiry of its entry, which they do only
+    /// shortly before its timeout. [`Self::update_outputs`] must have ended.
+    pub async fn renew_nftables_timeouts(&self) {
+        let (Some(blocklist), policy) = (self.get_blocklist(), self.get_policy()) else { return };
+        let renew_output = async |output: &OutputSettings| {
+            let selected = self.select_entries(&output.resolve_policy()?, &blocklist);
+            let mut loader = NftablesLoader::new(CompleteFile::new(self, output));
+            if loader.uses_differences(&selected).await {
+                loader.load_list(&selected).await?;
+            }
+            anyhow::Ok(())
+        };
+        let outputs = policy.settings.outputs.iter().filter(|output| output.loads_nftables());
+        let renewals = outputs.map(|output| timeout(UPDATE_TIMEOUT, renew_output(output)));
+        for result in join_all(renewals).await {
+            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!("elements of nftables may expire early: {error:#}");
+            }
         }
     }
 

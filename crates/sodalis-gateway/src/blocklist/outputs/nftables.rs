@@ -104,14 +104,22 @@ impl<'a> NftablesLoader<'a> {
         }
     }
 
+    /// Returns whether this or an earlier loader of the output loads `blocklist` as differences.
+    pub async fn uses_differences(&self, blocklist: &Blocklist) -> bool {
+        self.exceeds_script(blocklist) || self.has_idle_script().await
+    }
+
+    fn exceeds_script(&self, blocklist: &Blocklist) -> bool {
+        let entry_count = blocklist.entries.len();
+        entry_count > self.file.output.max_script_entries.unwrap_or(DEFAULT_MAX_SCRIPT_ENTRIES)
+            || (self.has_small_buffer && entry_count > MAX_UNPRIVILEGED_SCRIPT_ENTRIES)
+    }
+
     async fn load_script_or_differences(
         &mut self,
         blocklist: &Arc<Blocklist>,
     ) -> anyhow::Result<()> {
-        let entry_count = blocklist.entries.len();
-        if entry_count > self.file.output.max_script_entries.unwrap_or(DEFAULT_MAX_SCRIPT_ENTRIES)
-            || (self.has_small_buffer && entry_count > MAX_UNPRIVILEGED_SCRIPT_ENTRIES)
-        {
+        if self.exceeds_script(blocklist) {
             let result = self.load_differences(blocklist).await;
             if result.is_err() && self.is_disk_full && !self.has_idle_script().await {
                 // The file is too small for differences, but its script can still lose entries.
