@@ -8,7 +8,7 @@ use std::io;
 use sodalis_host::{Disk, ignore_not_found, write_durably};
 use twox_hash::XxHash3_128;
 
-const FILE_NAME: &str = "events-v1.checksums";
+const FILE_NAME: &str = "line-checksums-v1";
 
 type Checksum = [u8; 8];
 

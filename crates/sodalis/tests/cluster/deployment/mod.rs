@@ -431,9 +431,9 @@ fn follow_guide(waits_for_versions: bool) {
             "api-read-token",
             "api-token",
             "consortium.toml",
-            "events-v1.checksums",
             "events.jsonl",
             "ledger",
+            "line-checksums-v1",
             "outbox-v1",
             "snapshot.redb",
             "submissions-v1"
