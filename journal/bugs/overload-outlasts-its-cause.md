@@ -41,6 +41,12 @@ The timeouts already had an allowance for the number of members. A measured *ove
 | Slow Raft's clock only by the majority's value | Built and dropped. Nodes with a two-hundredth of their cores then missed P8. |
 | Lower the priority of the members' thread | Not built. It protects Raft, but leaves the polls and handshakes. |
 
+## Result
+
+In the traced set-up, the old code collapsed even without a pause, and also beside only three busy loops. The new code published all members in under 4 s.
+After a pause of 16 s, the epoch that closed 5 s later was withheld without any member, and the next two were complete, after 6.6 s and 4.0 s. There were 8 elections in all.
+That first epoch is **open**: its seal probably ends at `max_seal_deadline_ms`, while the nodes still work on the uploads of the two before it.
+
 ## Cost
 
 While a group lacks CPU time, and for 12 s afterwards, it and its gateways notice a fault up to 1.6 s later. A faulty party can cause that by loading the nodes. A leader that alone waits over about 130 ms sends fewer heartbeats, and may be replaced; that follows from the code. An idle node wakes one more thread every 0.6 s.
