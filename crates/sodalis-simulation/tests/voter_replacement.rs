@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::ready;
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -159,20 +160,45 @@ fn voter_whose_name_was_taken_during_a_pause_stops_being_ready() {
     });
 }
 
+/// Starts three nodes that name each other as the voters, and that can look up those of a [`RaftGroup`].
+fn start_former_voters(world: &World) -> [Arc<Machine>; 3] {
+    let names = ["former1", "former2", "former3"];
+    names.map(|name| {
+        start_node(world, name, map_addresses(&names), |config| {
+            let voters = map_addresses(&["n000", "n001", "n002"]);
+            let look_up_voters = move || ready(voters.clone().into_iter().collect()).boxed();
+            config.voter_lookup = Some(Arc::new(look_up_voters));
+        })
+    })
+}
+
+/// An open defect. Only a start looks for other voters.
+#[test]
+#[should_panic(expected = "two Raft groups run")]
+fn former_voters_that_start_in_a_partition_join_their_successors_afterwards() {
+    check_seeds(async |world| {
+        let group = RaftGroup::new(&world, 3, 0);
+        group.check_recovery().await;
+        let former_voters = start_former_voters(&world);
+        for is_blocked in [true, false] {
+            for (former, voter) in
+                former_voters.iter().flat_map(|it| repeat(it).zip(&group.machines))
+            {
+                world.set_link_blocked(former, voter, is_blocked);
+            }
+            sleep(Duration::from_secs(60)).await;
+        }
+        let member_count = group.get_replica(0).unwrap().get_status().members.len();
+        assert!(member_count == 6 || !former_voters[0].is_ready(), "two Raft groups run");
+    });
+}
+
 #[test]
 fn former_voters_join_their_successors_instead_of_starting_a_second_group() {
     for has_old_disks in [false, true] {
         check_seeds(async |world| {
             let group = RaftGroup::new(&world, 3, 0);
-            let former_names = ["former1", "former2", "former3"];
-            let former_voters = former_names.map(|name| {
-                start_node(&world, name, map_addresses(&former_names), |config| {
-                    let voters = map_addresses(&["n000", "n001", "n002"]);
-                    let look_up_voters =
-                        move || ready(voters.clone().into_iter().collect()).boxed();
-                    config.voter_lookup = Some(Arc::new(look_up_voters));
-                })
-            });
+            let former_voters = start_former_voters(&world);
             if has_old_disks {
                 wait_until_ready(&world, &former_voters, 30).await;
             }
