@@ -4,8 +4,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
+use sodalis_net::Peer;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::config::{Approvals, ReportApprovals};
+use sodalis_protocol::config::{Approvals, ReportApprovals, ReportRetiredApprovals};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_submitter::list_current_peers;
 use tokio::time::timeout;
 
@@ -48,19 +50,25 @@ impl Gateway {
         })
     }
 
+    async fn send_approvals(&self, peers: &[Peer], request: &impl Rpc) {
+        join_all(peers.iter().map(|peer| self.client.call_rpc(peer, request, REPORT_TIMEOUT)))
+            .await;
+    }
+
     /// Lets the operators see, before they sign, how many members would go on contributing.
     pub(super) async fn report_approvals(&self) -> Infallible {
         let mut approvals = self.approvals.subscribe();
         loop {
             let (history, epoch) = (self.get_consortium(), self.get_current_epoch());
-            let pending = approvals.borrow_and_update().select_pending(&history, epoch);
+            let approved = approvals.borrow_and_update().clone();
+            let peers = list_current_peers(&history, epoch);
+            let pending = approved.select_pending(&history, epoch);
             if !pending.0.is_empty() {
-                let (peers, request) =
-                    (list_current_peers(&history, epoch), ReportApprovals(pending));
-                join_all(
-                    peers.iter().map(|peer| self.client.call_rpc(peer, &request, REPORT_TIMEOUT)),
-                )
-                .await;
+                self.send_approvals(&peers, &ReportApprovals(pending)).await;
+            }
+            let retired = approved.select_retired(&history, epoch);
+            if !retired.0.is_empty() {
+                self.send_approvals(&peers, &ReportRetiredApprovals(retired)).await;
             }
             let _ = timeout(REPORT_INTERVAL, approvals.changed()).await;
         }

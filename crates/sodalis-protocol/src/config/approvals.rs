@@ -65,16 +65,24 @@ impl Approvals {
         })
     }
 
-    /// Returns the approvals that a future version can need. Those are all except the ones of operators that
-    /// run their group in `epoch` and in every later version, because a retired operator can return.
+    /// Returns the approvals of operators that have not started by `epoch`.
     pub fn select_pending(&self, history: &Consortium, epoch: Epoch) -> Self {
+        let current_version = history.get_configuration(epoch).version;
+        let started = list_operators(history).filter(|(_, it)| it.version <= current_version);
+        Self(&self.0 - &started.map(|(operator, _)| operator).collect())
+    }
+
+    /// Returns the approvals of operators that have started by `epoch`, and that a version retires. Such an
+    /// operator can return.
+    pub fn select_retired(&self, history: &Consortium, epoch: Epoch) -> Self {
         let current_version = history.get_configuration(epoch).version;
         let latest = BTreeMap::from_iter(list_operators(history).map(|it| (it.0.group, it)));
         let remaining = latest.into_values().filter(|(operator, introduction)| {
             introduction.version <= current_version
                 && history.get_groups().contains(&operator.group)
         });
-        Self(&self.0 - &remaining.map(|(operator, _)| operator).collect())
+        let started = &self.0 - &self.select_pending(history, epoch).0;
+        Self(&started - &remaining.map(|(operator, _)| operator).collect())
     }
 }
 
@@ -98,7 +106,19 @@ impl Rpc for ReportApprovals {
     type Response = ();
 }
 
-/// Returns the members whose last report to a node includes all of these approvals.
+/// Like [`ReportApprovals`], for retired operators. A checkpoint would take one of those in that report for a
+/// rival successor, also at a node of release 0.4.0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportRetiredApprovals(pub Approvals);
+
+impl Rpc for ReportRetiredApprovals {
+    const METHOD: &'static str = "consortium.report_retired_approvals.v1";
+    const ACCESS: Access = Access::Members;
+    const LANE: Lane = Lane::LongPoll;
+    type Response = ();
+}
+
+/// Returns the members whose last reports to a node include all of these approvals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListApprovingMembers(pub Approvals);
 

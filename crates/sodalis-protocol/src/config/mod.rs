@@ -20,7 +20,9 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_sketch::{Layout, LayoutParameters};
 
-pub use approvals::{Approvals, ListApprovingMembers, Operator, ReportApprovals};
+pub use approvals::{
+    Approvals, ListApprovingMembers, Operator, ReportApprovals, ReportRetiredApprovals,
+};
 pub use detection::{DetectionSettings, DetectionSettingsError, deserialize_prefixes};
 use hashing::HASH_VERSION;
 pub use history::{Consortium, SignedConfiguration, VersionRecord};

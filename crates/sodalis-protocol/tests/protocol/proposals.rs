@@ -294,10 +294,12 @@ fn approval_covers_the_later_keys_of_an_operator_and_not_its_successor() {
     assert_eq!(list_covered(&approvals), [true, false, true, true]);
 
     let all = Approvals::from_history(&history);
-    let select_pending = |version| all.select_pending(&history, get_version(version).first_epoch).0;
+    assert_eq!(all.select_pending(&history, get_version(2).first_epoch), successor);
+    assert_eq!(all.select_pending(&history, get_version(3).first_epoch), Approvals::default());
     // The predecessor can return, and its approval then counts again.
-    let mut predecessor = Approvals::from_version(get_version(1), None).0;
-    predecessor.retain(|operator| operator.group == C);
-    assert_eq!(select_pending(2), &predecessor | &successor.0);
-    assert_eq!(select_pending(3), predecessor);
+    let mut predecessor = Approvals::from_version(get_version(1), None);
+    predecessor.0.retain(|operator| operator.group == C);
+    for version in [2, 3] {
+        assert_eq!(all.select_retired(&history, get_version(version).first_epoch), predecessor);
+    }
 }

@@ -27,6 +27,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("consortium.get_next_versions.v2", &CALLERS),
     ("consortium.list_releases.v1", &CALLERS),
     ("consortium.report_release.v1", MEMBERS),
+    ("consortium.report_retired_approvals.v1", MEMBERS),
     ("evaluation.deliver.v2", GROUPS),
     ("evaluation.hello.v2", GROUPS),
     ("evaluation.report.v1", OWN_GROUP),
