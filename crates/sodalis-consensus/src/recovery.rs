@@ -17,10 +17,11 @@
 //!
 //! If a majority is starting, committed entries may be gone. The node then
 //! votes only in a new [incarnation](crate::incarnation), which tells the state machine so. It first
-//! looks for a leader among the voters that other parties know, because all of its own may be former ones.
+//! also asks the voters that other parties know, because all of its own may be former ones.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use openraft::EntryPayload;
 use openraft::entry::RaftEntry;
@@ -34,8 +35,11 @@ use crate::incarnation::{draw_first_term, get_incarnation};
 use crate::messages::{Command, CommandOutcome};
 use crate::node::Node;
 use crate::storage::{Change, LogStore};
-use crate::survey::{Survey, look_up_leader, survey_voters};
+use crate::survey::{OtherVoters, Survey, look_up_voters, survey_voters};
 use crate::types::{Entry, LogId, Membership, NodeId, Vote};
+
+/// How long voters without a log wait for silent ones that only the other groups know, which may be booting.
+const OTHER_VOTER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Recovers the node. Returns the log id that a candidate needs for this node's vote.
 pub async fn recover_node<S: StateMachine>(
@@ -46,12 +50,13 @@ pub async fn recover_node<S: StateMachine>(
     let mut last_warning = Instant::now();
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
-    // A leader whose voters neither the configuration nor the log names.
-    let mut other_leader = None;
+    // A voter that neither the configuration nor the log names.
+    let mut other_voter = None;
+    let start_time = Instant::now();
     discard_foreign_log(node, log_store).await?;
     loop {
-        let leader = other_leader.take().or_else(|| known_leader.clone());
-        let survey = survey_voters(node, log_store, leader).await;
+        let further_node = other_voter.take().or_else(|| known_leader.clone());
+        let survey = survey_voters(node, log_store, further_node).await;
         let outcome = match node.is_log_obsolete.send_replace(false) {
             true => Some(Err("the group has lost entries that this node has applied".to_owned())),
             false => match join_leader(node, log_store, &survey).await {
@@ -63,17 +68,18 @@ pub async fn recover_node<S: StateMachine>(
                 result => result.ok(),
             },
         };
-        let starts_group = survey.is_new_group(&node.config.voters)
-            || survey.is_complete() && survey.is_majority_starting();
-        if starts_group
-            && survey.find_leader().is_none()
-            && outcome.is_none()
-            && let Some((leader, address)) = look_up_leader(node).await
-        {
-            tracing::warn!("the group already runs, with the leader {leader} at {address}");
-            other_leader = Some((leader, address));
-            tokio::time::sleep(timeouts.election).await;
-            continue;
+        let is_new_group = survey.is_new_group(&node.config.voters);
+        let starts_group = is_new_group || survey.is_complete() && survey.is_majority_starting();
+        if starts_group && survey.find_leader().is_none() && outcome.is_none() {
+            let OtherVoters { running, is_any_missing } = look_up_voters(node, &survey).await;
+            other_voter = running;
+            if other_voter.is_some()
+                || is_new_group && is_any_missing && start_time.elapsed() < OTHER_VOTER_TIMEOUT
+            {
+                tracing::warn!(running = ?other_voter, "the other groups know other voters of this group");
+                tokio::time::sleep(timeouts.election).await;
+                continue;
+            }
         }
         let point = match outcome {
             Some(Ok(log_id)) => Some(RecoveryPoint::from_committed_entry(log_id)),

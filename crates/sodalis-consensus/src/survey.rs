@@ -130,15 +130,27 @@ pub async fn survey_voters<S: StateMachine>(
     }
 }
 
-/// Returns a leader with a majority among the voters that [`ReplicaConfig::voter_lookup`] names.
-///
-/// [`ReplicaConfig::voter_lookup`]: crate::ReplicaConfig::voter_lookup
-pub async fn look_up_leader<S: StateMachine>(node: &Node<S>) -> Option<(NodeId, String)> {
-    let voters = node.config.voter_lookup.as_ref()?().await;
-    let queries = voters.into_iter().map(|(name, address)| async move {
-        let (node_id, timeout) = (NodeId(name), node.config.timeouts.get_write_timeout());
+/// What [`ReplicaConfig::voter_lookup`](crate::ReplicaConfig::voter_lookup) adds to a survey.
+#[derive(Default)]
+pub struct OtherVoters {
+    /// A leader with a majority, or else a voter with a log that the survey lacks.
+    pub running: Option<(NodeId, String)>,
+    /// Whether the lookup names a voter that the survey lacks.
+    pub is_any_missing: bool,
+}
+
+pub async fn look_up_voters<S: StateMachine>(node: &Node<S>, survey: &Survey) -> OtherVoters {
+    let Some(lookup) = &node.config.voter_lookup else { return OtherVoters::default() };
+    let voters = Vec::from_iter(lookup().await.into_iter().map(|(name, it)| (NodeId(name), it)));
+    let is_missing = |node_id: &NodeId| !survey.reports.contains_key(node_id);
+    let is_any_missing = voters.iter().any(|(node_id, _)| is_missing(node_id));
+    let queries = voters.into_iter().map(|(node_id, address)| async move {
+        let timeout = node.config.timeouts.get_write_timeout();
         let report = node.network.query_process(&node_id, &address, timeout).await?;
-        (report.is_leader && report.has_leader).then_some((node_id, address))
+        let is_leader = report.is_leader && report.has_leader;
+        (is_leader || is_missing(&node_id) && report.log.last_log_id.is_some())
+            .then_some((is_leader, (node_id, address)))
     });
-    join_all(queries).await.into_iter().flatten().next()
+    let running = join_all(queries).await.into_iter().flatten().max().map(|(_, voter)| voter);
+    OtherVoters { running, is_any_missing }
 }

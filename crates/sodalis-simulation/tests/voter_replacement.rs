@@ -172,6 +172,26 @@ fn start_former_voters(world: &World) -> [Arc<Machine>; 3] {
     })
 }
 
+#[test]
+fn wiped_former_voters_that_boot_with_their_successors_join_them() {
+    // The first successor to boot, and the last.
+    for delay_seconds in [[0, 0], [10, 10], [0, 100]] {
+        check_seeds(async |world| {
+            let group = RaftGroup::new(&world, 3, 0);
+            group.check_recovery().await;
+            group.machines.iter().for_each(|machine| machine.cut_power());
+            let former_voters = start_former_voters(&world);
+            sleep(Duration::from_secs(delay_seconds[0])).await;
+            group.machines[0].start_process();
+            sleep(Duration::from_secs(delay_seconds[1] - delay_seconds[0])).await;
+            group.check_recovery().await;
+            wait_until_ready(&world, &former_voters, 30).await;
+            assert!(group.propose_record(0).await);
+            assert_eq!(group.get_replica(0).unwrap().get_status().members.len(), 6);
+        });
+    }
+}
+
 /// An open defect. Only a start looks for other voters.
 #[test]
 #[should_panic(expected = "two Raft groups run")]
@@ -200,7 +220,7 @@ fn former_voters_join_their_successors_instead_of_starting_a_second_group() {
             let group = RaftGroup::new(&world, 3, 0);
             let former_voters = start_former_voters(&world);
             if has_old_disks {
-                wait_until_ready(&world, &former_voters, 30).await;
+                wait_until_ready(&world, &former_voters, 60).await;
             }
             former_voters.iter().for_each(|machine| machine.cut_power());
             group.check_recovery().await;
