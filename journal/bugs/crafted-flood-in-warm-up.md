@@ -5,4 +5,5 @@
 - **Cause:** The flood was its exporter's first traffic. A warm-up learned everything but control packets and amplified answers, although no earlier traffic excuses crafted packets at any other time.
 - **Fix:** Crafted packets of 100,000 a second get votes and an alert in a warm-up too.
 - **Identical records:** Tunnels, streams and requests that run from an exporter's first record on leave the records of a flood that does. They are learned, because the alternative lists them at every new router.
+- **Open:** The flood of the report repeats 20 flows for each bot, like the ACKs of downloads, so it is not crafted and is still learned. After 30 s of other records from its exporter, it is announced.
 - **Test:** `flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed`.
