@@ -2,6 +2,7 @@
 
 - **Found by:** The project's own design review of slow scans.
 - **Symptom:** The sources whose turn fell into a failed or withheld epoch were not released for that window, and their blocklist entries lapsed.
+  On real processes, a pause of two groups for 70 s lost 29 of 120 slow scanners. With the fix, it lost none.
 - **Cause:** A member voted once for each turn, and never learned whether that epoch had a result.
 - **Fix:** The gateway tells the detector the outcome of each epoch. A turn without a published result is repeated one window of open epochs later, which is 160 s by default,
   until it has one or its sources have their next turn. A gateway abstains while its ledger is that far behind, so the contributors agree on the repetition without a message.

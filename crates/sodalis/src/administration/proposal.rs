@@ -18,7 +18,7 @@ use sodalis_sketch::LayoutPreset;
 use toml::{Table, Value};
 
 use super::keys::PublicFile;
-use super::recommendations::recommend_min_contributors;
+use super::recommendations::{recommend_min_contributors, recommend_min_reporters};
 
 /// The keys of [`Configuration`] that a settings file may set.
 const SETTINGS: [&str; 7] = [
@@ -57,6 +57,9 @@ pub struct Changes {
     /// The least time from now until the version takes effect, such as 30m or 48h
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = sodalis_host::parse_duration)]
     start_in: Duration,
+    /// Propose although min_reporters is too low for the number of members
+    #[arg(long)]
+    ignore_min_reporters: bool,
 }
 
 impl Changes {
@@ -78,6 +81,9 @@ impl Changes {
         let (first_epoch, replaced_group) = (Epoch(start_epoch) + 1, self.replace_group);
         let proposal = Proposal::new(Configuration { first_epoch, replaced_group, ..changed });
         check_proposal(&proposal, parent)?;
+        if !self.ignore_min_reporters {
+            check_min_reporters(&proposal.configuration, parent)?;
+        }
         Ok(proposal)
     }
 
@@ -199,6 +205,26 @@ fn check_guards(proposed: &Configuration, parent: Option<&Configuration>) -> any
     Ok(())
 }
 
+/// Refuses a `min_reporters` below the recommendation, unless `parent` has no fewer members and no higher
+/// threshold. So an urgent change, such as a revocation, never has to change the threshold too.
+fn check_min_reporters(
+    proposed: &Configuration,
+    parent: Option<&Configuration>,
+) -> anyhow::Result<()> {
+    let (member_count, min_reporters) = (proposed.members.len(), proposed.min_reporters);
+    let expected = recommend_min_reporters(member_count);
+    let is_inherited = parent
+        .is_some_and(|it| it.members.len() >= member_count && it.min_reporters <= min_reporters);
+    ensure!(
+        min_reporters >= expected || is_inherited,
+        "min_reporters = {min_reporters} is too low for {member_count} members, because so few vote for \
+         an innocent source too often by chance; set min_reporters = {expected} and min_contributors = {} \
+         in a --settings file, or pass --ignore-min-reporters",
+        recommend_min_contributors(expected).max(proposed.min_contributors)
+    );
+    Ok(())
+}
+
 /// Refuses deadlines with which every epoch would fail, or a failed one could record no version.
 fn check_deadlines(timing: &Timing) -> anyhow::Result<()> {
     let Timing { upload_offset_ms, seal_deadline_ms, vote_deadline_ms, .. } = *timing;
@@ -245,6 +271,48 @@ mod tests {
                 assert!(error.unwrap().contains("must exceed min_reporters"));
             }
         }
+    }
+
+    #[test]
+    fn new_proposal_cannot_worsen_a_min_reporters_that_is_too_low() {
+        #[derive(clap::Parser)]
+        struct Arguments {
+            #[command(flatten)]
+            changes: Changes,
+        }
+        let initial = TestConsortium::new(202).consortium.get_latest().clone();
+        let create_version = |(member_count, min_reporters)| {
+            let members = initial.members.clone().into_iter().take(member_count).collect();
+            Configuration { members, min_reporters, ..initial.clone() }
+        };
+        // The members and `min_reporters` of the parent, and those of the proposal.
+        for (parent, proposed, is_valid) in [
+            (None, (200, 3), true),
+            (None, (201, 3), false),
+            (Some((200, 3)), (201, 3), false),
+            (Some((200, 3)), (201, 4), true),
+            (Some((201, 3)), (202, 3), false),
+            (Some((202, 3)), (202, 3), true),
+            (Some((202, 3)), (201, 3), true),
+            (Some((202, 4)), (201, 3), false),
+            (Some((202, 4)), (200, 3), true),
+        ] {
+            let result =
+                check_min_reporters(&create_version(proposed), parent.map(create_version).as_ref());
+            assert_eq!(result.is_ok(), is_valid, "parent={parent:?} proposed={proposed:?}");
+        }
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "min_reporters = 3").unwrap();
+        let create_proposal = |options: &[&str]| {
+            let arguments =
+                [&["propose", "--settings", file.path().to_str().unwrap()], options].concat();
+            let Arguments { changes } = clap::Parser::parse_from(arguments);
+            changes.create_proposal(Some(&create_version((202, 4))))
+        };
+        let error = create_proposal(&[]).unwrap_err().to_string();
+        assert!(error.contains("set min_reporters = 4 and min_contributors = 7"), "{error}");
+        create_proposal(&["--ignore-min-reporters"]).unwrap();
     }
 
     #[test]

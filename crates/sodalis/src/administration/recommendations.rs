@@ -12,7 +12,7 @@ const MAX_DEFAULT_LAYOUT_MEMBER_COUNT: usize = 1000;
 /// No larger consortium has published most of its epochs on real machines; see `docs/performance.md`.
 const MAX_TESTED_MEMBER_COUNT: usize = 400;
 
-fn recommend_min_reporters(member_count: usize) -> usize {
+pub fn recommend_min_reporters(member_count: usize) -> usize {
     MIN_REPORTERS + MAX_MEMBER_COUNTS.partition_point(|&limit| limit < member_count)
 }
 
