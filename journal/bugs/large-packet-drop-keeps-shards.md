@@ -8,3 +8,4 @@
 - **Test:** `node_whose_link_carries_only_small_calls_is_demoted_before_the_close`, which fails without the fix.
 - **That was not enough for a leader.** The finder's script still showed withheld epochs. Debug logs showed that the deposed leader made no measurement at all: the small call was queued on the control connection behind a Raft message that could not pass.
 - **Second fix:** the small call is a liveness probe, whose connection never carries a large message. A node also tries a voter, because it has such a connection only to those. The script then passed, with 12 of 12 epochs on busy cores.
+- **Its test:** `node_whose_link_carries_only_liveness_probes_is_demoted_before_the_close`.

@@ -57,6 +57,15 @@ fn node_without_outbound_connections_loses_its_shards() {
 
 #[test]
 fn node_whose_link_carries_only_small_calls_is_demoted_before_the_close() {
+    check_node_with_stalled_lanes(false);
+}
+
+#[test]
+fn node_whose_link_carries_only_liveness_probes_is_demoted_before_the_close() {
+    check_node_with_stalled_lanes(true);
+}
+
+fn check_node_with_stalled_lanes(stalls_control_lane: bool) {
     check_cluster(GroupSet::THREE, 0, async |cluster, epoch| {
         let leader = cluster.find_leader(C).unwrap();
         let node = cluster.nodes[C].iter().find(|it| it.address != leader.address).unwrap();
@@ -64,7 +73,10 @@ fn node_whose_link_carries_only_small_calls_is_demoted_before_the_close() {
             other.conditions.send_modify(|it| it.stalled_bulk_addresses.push(node.address.clone()));
             node.conditions.send_modify(|it| it.stalled_bulk_addresses.push(other.address.clone()));
         }
+        node.conditions.send_modify(|it| it.stalls_control_lane = stalls_control_lane);
         cluster.sleep_until_offset(-500).await;
+        let state = cluster.find_node(&leader).unwrap().get_state();
+        assert!(!state.get_roster(C).find_node(&node.identity.name).unwrap().is_usable());
         let error = cluster.find_node(node).unwrap().check_health().unwrap_err();
         assert!(error.to_string().contains("this node is slow"), "{error}");
         cluster.check_promises(epoch..epoch + 2).await;

@@ -207,6 +207,20 @@ fn stopped_gateway_fails_only_two_epochs_while_all_nodes_restart_in_turn() {
     });
 }
 
+#[test]
+fn repeated_pauses_of_two_groups_leave_out_only_the_stopped_gateway() {
+    [(3_500, 2_000), (5_000, 1_000), (2_500, 500)].into_par_iter().for_each(|(pause, gap)| {
+        check_stopped_gateway_after(7, GroupSet::FOUR, pause, async |cluster| {
+            let (pause, gap) = (Duration::from_millis(pause), Duration::from_millis(gap));
+            for _ in 0..Duration::from_secs(50).div_duration_f64(pause + gap) as u32 {
+                let fault = GroupFault::AllNodes(Fault::Pause);
+                join_all([C, D].map(|group| fault.inject_into(cluster, group, pause))).await;
+                sleep(gap).await;
+            }
+        });
+    });
+}
+
 /// Each outage ends shortly before an endorsement deadline, when only some members have retried.
 #[test]
 fn repeated_outages_leave_out_no_member() {

@@ -63,6 +63,8 @@ pub struct Conditions {
     pub withheld_tunnel_lanes: Vec<Lane>,
     /// The bulk requests to these servers wait, as for a retransmission, while probes pass.
     pub stalled_bulk_addresses: Vec<String>,
+    /// So do those of `Lane::Control`, as behind a large message.
+    pub stalls_control_lane: bool,
     /// The machine's own calls and probes get no response. It still answers those of others.
     pub has_blocked_egress: bool,
     pub clock_offset_millis: i64,

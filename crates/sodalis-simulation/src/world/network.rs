@@ -369,7 +369,8 @@ impl Connection {
             };
             if direction_index == 0 {
                 let is_stalled = |it: &Conditions| {
-                    self.lane == Lane::Bulk
+                    (self.lane == Lane::Bulk
+                        || self.lane == Lane::Control && it.stalls_control_lane)
                         && it.stalled_bulk_addresses.contains(&recipient.address)
                 };
                 if is_stalled(&sender.conditions.borrow()) {
