@@ -47,6 +47,9 @@ In the traced set-up, the old code collapsed even without a pause, and also besi
 After a pause of 16 s, the epoch that closed 5 s later was withheld without any member, and the next two were complete, after 6.6 s and 4.0 s. There were 8 elections in all.
 That first epoch is **open**: its seal probably ends at `max_seal_deadline_ms`, while the nodes still work on the uploads of the two before it.
 
+With the finder's 130 members and one busy loop, on a busy machine, every epoch that closed over 10 s after a pause of 7, 16 or 43 s was complete within 5.8 s, in one run each.
+The old code got no result there even before the pause. 2,000 members have not been run again, on machines or in the simulation.
+
 ## Cost
 
 While a group lacks CPU time, and for 12 s afterwards, it and its gateways notice a fault up to 1.6 s later. A faulty party can cause that by loading the nodes. A leader that alone waits over about 130 ms sends fewer heartbeats, and may be replaced; that follows from the code. An idle node wakes one more thread every 0.6 s.
