@@ -51,3 +51,14 @@ Independent models judged the first five rows by reading. Nobody but their autho
 | `policy_model.rs`, `enforcement.rs` | A stricter host stays inside its prefix; the test waits for the rate limit's bucket | |
 | `frr_example…` | FRR gets no FlowSpec, and must install 200 routes | |
 | The holdout's SNMP patterns; the recommendations' test | Narrower patterns; a `min_contributors` above `min_reporters` | |
+
+An independent model then read the rows above without a verdict, and every test that changed afterwards. It found them as strict or stricter, except for these:
+
+| Test | What it no longer catches |
+| --- | --- |
+| `received_bytes_of_all_four_triples_show_only_the_planted_leaks` | The members do not call the spare, so a wrong upload to it is left to the simulation. The test with three groups is as strict as in 0.4.0. |
+| `spoofed_shapes.rs` | Floods within a /27 have only one case. A test of the memory limit had been deleted without a record. |
+| `limit_probers.rs` | Its probers send SYN-ACKs instead of NTP answers, and so avoid the new rule for UDP answers. |
+| The timeline's test in `events.rs` | An event without `occurred` passes. |
+| `transitions.rs` | It does not assert that `--withdraw` names a typo. |
+| The starvation test in `limits.rs` | Its expected failure accepts other violations beside P8. |

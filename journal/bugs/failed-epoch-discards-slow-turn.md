@@ -6,7 +6,8 @@
 - **Cause:** A member voted once for each turn, and never learned whether that epoch had a result.
 - **Fix:** The gateway tells the detector the outcome of each epoch. A turn without a published result is repeated one window of open epochs later, which is 160 s by default,
   until it has one or its sources have their next turn. A gateway abstains while its ledger is that far behind, so the contributors agree on the repetition without a message.
-  An unpublished epoch releases nothing, so each vote still enters at most one result.
+  Among three groups, only a withheld epoch is repeated. The first version repeated failed ones too, but an independent model that reviewed it for leaks noticed that one of three groups can learn a result and then fail its epoch.
+  It could then have compared the same votes with and without one member.
 - **Cost:** The rule needs `feature_level = 2`. The probes of the waiting turns count towards the memory limit of the slow window, and the epochs after an outage have the votes of several turns.
 - **Still open:** The waiting turns are not saved, so a member that restarts does not repeat them. An entry can still lapse until the repetition.
 - **Test:** `turn_is_repeated_until_its_epoch_has_a_result_or_the_next_turn_is_due`, `member_that_learns_of_a_failure_too_late_repeats_no_turn_alone` and

@@ -8,3 +8,4 @@
 - **Still open:** A sweep is missed if a whole table of ordinary segments arrives between each two of its probes. By default, that takes about 50 times the earlier rate
   for an even sweep of 48 targets. A mark [would show the member's traffic](full-used-space-table-is-unmarked.md).
 - **Test:** `sweep_among_more_ordinary_segments_than_the_table_holds_is_reported`. `sweep_between_many_ordinary_segments_is_listed_or_marked` is expected to fail.
+- **A leak of the first version,** which an independent model found by reading: two evictions of one epoch had the same secret limit, so their difference showed the ordinary bare ACKs without noise. `SweepLimit` is now new after each eviction; see `limit_is_new_after_each_eviction`. A prober that averages over many epochs has not been measured.

@@ -15,6 +15,7 @@ pub enum SecretLimit {
     SlowWindowBytes,
     SlowPaddingBytes,
     SlowEpochBytes,
+    SweepBytes,
 }
 
 /// The key from which a member derives its noise. It has no `Debug`.

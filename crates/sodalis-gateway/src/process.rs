@@ -39,8 +39,8 @@ impl ReportSource for Intake {
         Intake::close_epoch(self, epoch).await
     }
 
-    fn record_outcome(&self, epoch: Epoch, is_published: bool) {
-        Intake::record_outcome(self, epoch, is_published);
+    fn record_outcome(&self, epoch: Epoch, is_disclosed: bool) {
+        Intake::record_outcome(self, epoch, is_disclosed);
     }
 }
 

@@ -109,7 +109,9 @@ impl Gateway {
             let entry = cursor.wait_for_next().await;
             self.metrics.count_result(entry.outcome.get_status());
             self.adapt_late_slot(&entry);
-            source.record_outcome(entry.epoch, entry.outcome.get_status() == Status::Published);
+            let is_disclosed = (self.get_consortium().get_configuration(entry.epoch))
+                .may_disclose_result(entry.outcome.get_status());
+            source.record_outcome(entry.epoch, is_disclosed);
             if let Err(error) = self.load_summary(&entry).await {
                 tracing::warn!("{error}");
             }

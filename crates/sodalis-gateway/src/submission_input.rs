@@ -15,7 +15,7 @@ pub trait ReportSource: Send + Sync + 'static {
     async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch;
 
     /// Called for each new entry of the ledger, in epoch order.
-    fn record_outcome(&self, _epoch: Epoch, _is_published: bool) {}
+    fn record_outcome(&self, _epoch: Epoch, _is_disclosed: bool) {}
 }
 
 /// The `[submission]` table.

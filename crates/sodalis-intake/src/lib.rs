@@ -119,7 +119,7 @@ struct Shared {
     last_fault_epoch: Mutex<Epoch>,
     /// The last closed epoch of which a full socket or queue has removed records.
     last_overflow: Mutex<Option<(Epoch, Loss)>>,
-    /// The ledger's epochs that the detector has yet to be told of, and whether each has a published result.
+    /// The ledger's epochs that the detector has yet to be told of, and whether each may have disclosed a result.
     outcomes: Mutex<Vec<(Epoch, bool)>>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
@@ -250,8 +250,8 @@ impl Intake {
     }
 
     /// States that the ledger has the entry of `epoch`. Call it for each entry, in epoch order.
-    pub fn record_outcome(&self, epoch: Epoch, is_published: bool) {
-        self.shared.outcomes.lock().push((epoch, is_published));
+    pub fn record_outcome(&self, epoch: Epoch, is_disclosed: bool) {
+        self.shared.outcomes.lock().push((epoch, is_disclosed));
     }
 
     /// Yields each report, from its close until shortly before the next one.

@@ -30,8 +30,8 @@ impl Shared {
     ) -> Option<EpochReport> {
         let batches = self.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);
         merger.add_batches(batches);
-        for (entry_epoch, is_published) in std::mem::take(&mut *self.outcomes.lock()) {
-            merger.record_outcome(entry_epoch, is_published);
+        for (entry_epoch, is_disclosed) in std::mem::take(&mut *self.outcomes.lock()) {
+            merger.record_outcome(entry_epoch, is_disclosed);
         }
         merger.close_epoch(epoch, is_whole, is_partial)
     }

@@ -115,10 +115,10 @@ impl Merger {
         }
     }
 
-    pub fn record_outcome(&mut self, epoch: Epoch, is_published: bool) {
+    pub fn record_outcome(&mut self, epoch: Epoch, is_disclosed: bool) {
         let history = self.consortium.borrow().clone();
         let repeat_epoch = history.get_configuration(epoch).find_slow_repeat_epoch(epoch);
-        self.detector.record_outcome(epoch, repeat_epoch.filter(|_| !is_published));
+        self.detector.record_outcome(epoch, repeat_epoch.filter(|_| !is_disclosed));
     }
 
     pub fn prepare_close(&mut self, step: &Preparation) {

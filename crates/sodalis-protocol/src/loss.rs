@@ -6,6 +6,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::Status;
 use crate::release::REPEATED_SLOW_VOTES_LEVEL;
 use crate::{Configuration, Epoch, Name};
 
@@ -42,7 +43,13 @@ impl Configuration {
         self.detection.slow_scan_window_seconds.div_ceil(self.timing.epoch_seconds as u32)
     }
 
-    /// Returns the epoch in which members repeat their votes for slow scanners, if `epoch` has no published result.
+    /// Returns whether a party may know the result of an epoch with `status`. One of three groups can learn it,
+    /// and then fail the epoch. A repetition of the same votes without one member would name that member's.
+    pub fn may_disclose_result(&self, status: Status) -> bool {
+        status == Status::Published || status == Status::Failed && self.groups.d.is_none()
+    }
+
+    /// Returns the epoch in which members repeat their votes for slow scanners, if `epoch` has disclosed no result.
     pub fn find_slow_repeat_epoch(&self, epoch: Epoch) -> Option<Epoch> {
         (self.feature_level >= REPEATED_SLOW_VOTES_LEVEL)
             .then(|| epoch + self.timing.get_window_length())

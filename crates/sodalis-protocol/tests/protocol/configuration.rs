@@ -258,3 +258,14 @@ fn epoch_with_as_many_contributors_as_min_reporters_is_withheld() {
         "the result would name the reporters of every source"
     );
 }
+
+#[test]
+fn failed_epoch_may_disclose_its_result_only_among_three_groups() {
+    use sodalis_protocol::ledger::Status::{Failed, Published, Withheld};
+    for (groups, expected) in [(GroupSet::THREE, true), (GroupSet::FOUR, false)] {
+        let consortium = TestConsortium::with_groups(groups, 5, |_| {}).consortium;
+        let actual =
+            [Published, Withheld, Failed].map(|it| consortium.get_latest().may_disclose_result(it));
+        assert_eq!(actual, [true, false, expected], "groups={groups:?}");
+    }
+}

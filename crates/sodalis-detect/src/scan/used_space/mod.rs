@@ -47,7 +47,7 @@ use connections::{Arrival, AttemptChange, Connections};
 use early_hosts::EarlyHosts;
 use isolated_syns::{IsolatedSyns, is_web_port};
 use spoofed_range::{RangeFloors, compute_attempt_floor, has_even_scans};
-use sweeps::Sweeps;
+use sweeps::{SweepLimit, Sweeps};
 use target_sample::TargetSample;
 pub use version2::UsedSpaceV2;
 
@@ -151,9 +151,11 @@ pub struct UsedSpace<F: AddressFamily> {
     /// The byte counts from which no HTTPS client, and no host or attempt at all, is admitted.
     #[serde(skip)]
     limits: [usize; 2],
-    /// The byte limit of the cache of `connections`, and that of `sweeps`.
+    /// The byte limit of the cache of `connections`.
     #[serde(skip)]
     cache_limit: usize,
+    #[serde(skip)]
+    sweep_limit: Option<SweepLimit>,
     /// Whether [`Self::expire_hosts`] has yet to run for the last close.
     #[serde(skip)]
     is_expiry_due: bool,
@@ -181,6 +183,8 @@ impl<F: AddressFamily> UsedSpace<F> {
         self.limits = [limit - budget / 8, limit];
         // A prober can measure this limit, so it must be independent of `limit`.
         self.cache_limit = draw_bytes(SecretLimit::ConnectionCacheBytes) / CACHE_DIVISOR;
+        let sweep_range = budget * 3 / 8 / CACHE_DIVISOR..budget / CACHE_DIVISOR;
+        self.sweep_limit = Some(SweepLimit::new(key, sweep_range, self.clock));
         self.sample_seed = key.draw_host_words(u32::MAX, 0)[0];
     }
 
@@ -200,7 +204,9 @@ impl<F: AddressFamily> UsedSpace<F> {
 
     pub fn add_bare_segment(&mut self, segment: FamilyEndpoints<F>, rules: &Rules) {
         let min_count = AMBIGUOUS_FACTOR * get_min_attempt_count(rules);
-        self.unmarked_count += self.sweeps.add_segment(segment, min_count, self.cache_limit);
+        let eviction_count = self.sweeps.get_eviction_count();
+        let byte_limit = self.sweep_limit.as_mut().map_or(0, |it| it.get_bytes(eviction_count));
+        self.unmarked_count += self.sweeps.add_segment(segment, min_count, byte_limit);
     }
 
     pub fn add_login(&mut self, login: FamilyLogin<F>, rules: &Rules) {

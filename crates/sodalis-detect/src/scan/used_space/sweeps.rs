@@ -3,6 +3,8 @@
 //! One such probe looks like a segment of an idle connection. However, every connection has a source port of
 //! its own, while a scanner sends all its probes from one.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 
 use super::spoofed_range::RangeFloors;
@@ -10,6 +12,7 @@ use crate::address::AddressFamily;
 use crate::count::connection_records::{Endpoints, FamilyEndpoints};
 use crate::scan::noise::Depth;
 use crate::scan::row::Row;
+use crate::secret::{NoiseKey, SecretLimit};
 
 type Target<F> = (<F as AddressFamily>::Address, u16);
 
@@ -22,12 +25,44 @@ pub struct Sweeps<F: AddressFamily> {
     target_lists: HashMap<(F::Host, u16), Vec<Target<F>>>,
     /// The size of `target_lists`.
     byte_count: usize,
+    eviction_count: u32,
+}
+
+/// The secret byte limit of [`Sweeps`]. It is new after each eviction, because a prober could otherwise compare
+/// two of them, and so count the ordinary segments.
+pub struct SweepLimit {
+    key: NoiseKey,
+    range: Range<usize>,
+    clock: u32,
+    /// The limit of the last `eviction_count`.
+    current: Option<(u32, usize)>,
+}
+
+impl SweepLimit {
+    pub fn new(key: &NoiseKey, range: Range<usize>, clock: u32) -> Self {
+        Self { key: key.clone(), range, clock, current: None }
+    }
+
+    pub fn get_bytes(&mut self, eviction_count: u32) -> usize {
+        self.current.take_if(|(count, _)| *count != eviction_count);
+        let draw_bytes = || {
+            let time = self.clock.wrapping_add(eviction_count.reverse_bits());
+            let bytes =
+                self.key.draw_varying_limit(SecretLimit::SweepBytes, time, self.range.clone());
+            (eviction_count, bytes)
+        };
+        self.current.get_or_insert_with(draw_bytes).1
+    }
 }
 
 impl<F: AddressFamily> Sweeps<F> {
     /// The tables may be half empty.
     const FIRST_TARGET_BYTES: usize = 2 * size_of::<((F::Host, u16), Target<F>)>();
     const LIST_ENTRY_BYTES: usize = Self::FIRST_TARGET_BYTES + 2 * size_of::<Vec<()>>();
+
+    pub fn get_eviction_count(&self) -> u32 {
+        self.eviction_count
+    }
 
     /// Keeps up to `min_target_count` targets of each source port. Returns the number of targets that `byte_limit`
     /// has made it drop.
@@ -57,6 +92,7 @@ impl<F: AddressFamily> Sweeps<F> {
                 let max_bytes = byte_limit.saturating_sub(self.byte_count).min(byte_limit / 2);
                 let is_full = self.first_targets.len() * Self::FIRST_TARGET_BYTES >= max_bytes;
                 let evicted_count = if is_full { self.first_targets.drain().len() } else { 0 };
+                self.eviction_count += u32::from(is_full);
                 self.first_targets.insert(key, target);
                 evicted_count
             }
@@ -95,5 +131,17 @@ impl<F: AddressFamily> Sweeps<F> {
 
     pub fn retain_hosts(&mut self, is_retained: impl Fn(u64) -> bool) {
         self.target_lists.retain(|&(host, _), _| is_retained(host.into()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_is_new_after_each_eviction() {
+        let mut limit = SweepLimit::new(&NoiseKey::from_bytes([1; 32]), 0..1 << 30, 7);
+        let bytes = [0, 0, 1, 2].map(|eviction_count| limit.get_bytes(eviction_count));
+        assert!(bytes[0] == bytes[1] && bytes[1] != bytes[2] && bytes[2] != bytes[3], "{bytes:?}");
     }
 }
