@@ -62,3 +62,5 @@ An independent model then read the rows above without a verdict, and every test 
 | The timeline's test in `events.rs` | An event without `occurred` passes. |
 | `transitions.rs` | It does not assert that `--withdraw` names a typo. |
 | The starvation test in `limits.rs` | Its expected failure accepts other violations beside P8. |
+
+`list_beyond_the_netlink_buffer…` failed once because it read the output's file as soon as the kernel had the right list. By the code, a periodic update of the previous list can omit the expired entries first. The test now waits for the same script, and checks the kernel again. Only its author has checked that change.

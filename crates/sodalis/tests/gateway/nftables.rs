@@ -115,8 +115,12 @@ fn list_beyond_the_netlink_buffer_of_a_container_follows_additions_exemptions_an
         });
         container.wait_for_list(&gateway);
     }
+    // Differences for the previous list also omit the expired entries, and can precede this script.
+    wait_until("the file has the complete script", || {
+        gateway.read_file("rules").contains("12.0.0.1/32 timeout").then_some(())
+    });
+    container.wait_for_list(&gateway);
     assert_contains(&gateway.fetch_text("/metrics"), "blocklist_failed_updates_total 0\n");
-    assert_contains(&gateway.read_file("rules"), "12.0.0.1/32 timeout");
 }
 
 #[test]
