@@ -2,8 +2,8 @@
 
 - **Found by:** An independent model that tested the clients, with a [flood on a full link](ack-flood-fills-link.md).
 - **Symptom:** A flood of ACKs had no alert and no vote, while the same flood of SYNs had both.
-- **Cause:** The flood was its exporter's first traffic. A warm-up learned everything but control packets and amplified answers, although no earlier traffic excuses crafted packets at any other time.
-- **Fix:** Crafted packets of 100,000 a second get votes and an alert in a warm-up too.
+- **Cause:** The flood was its exporter's first traffic. A warm-up learned everything but control packets and amplified answers.
+- **Failed attempt:** Votes for crafted packets of 100,000 a second in a warm-up. That [listed steady senders](warm-up-lists-steady-senders.md), and was undone.
 - **Identical records:** Tunnels, streams and requests that run from an exporter's first record on leave the records of a flood that does. They are learned, because the alternative lists them at every new router.
-- **Open:** The flood of the report repeats 20 flows for each bot, like the ACKs of downloads, so it is not crafted and is still learned. After 30 s of other records from its exporter, it is announced.
-- **Test:** `flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed`.
+- **Open:** The flood is learned, whether it is crafted or, as in the report, repeats 20 flows for each bot like the ACKs of downloads. After 30 s of other records from its exporter, it is announced.
+- **Test:** `flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed` is an expected failure.

@@ -14,5 +14,5 @@
 - **Found by:** The same review.
 - **Symptom:** 25,000 sampled SYNs a second to port 80 marked every result, and scanners were indeed lost.
 - **Cause:** A host's only SYN stayed in the table for 600 s, unless it went to port 443.
-- **Fix:** Those to port 80 move to the [compact list](slow-https-scanner.md) too, so the table holds 15 times the rate. Beyond that, and for other ports, a loss still sets the mark.
+- **Fix:** Those to port 80 move to the [compact list](slow-https-scanner.md) too, so the table holds 15 times the rate. Beyond that, and for other ports, a loss still sets the mark. The list [tells the two ports apart](web-ports-share-scan-target.md).
 - **Test:** `ordinary_http_clients_mark_no_report_and_hide_no_scanner`.

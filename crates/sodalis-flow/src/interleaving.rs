@@ -1,7 +1,8 @@
 //! Tells apart the exporters whose datagrams differ only in their sequence numbers.
 //!
 //! A jump of the number is a loss or a restart. It shows a further exporter only once the earlier sequence
-//! and the new one have both continued.
+//! and the new one have both continued. Exporters whose numbers were close have had their warm-up together, so they
+//! remain one exporter when the numbers diverge.
 
 /// A higher step of the sequence number is a loss or a restart, and not the records of one datagram.
 pub(crate) const MAX_SEQUENCE_STEP: u32 = 4096;
@@ -17,6 +18,27 @@ struct Sequence {
     first_millis: u64,
     last_millis: u64,
     exporter_index: u8,
+    /// Its numbers at the last two checkpoints, oldest first. Those are at least [`MAX_IDLE_MILLIS`] apart.
+    checkpoint_numbers: [u32; 2],
+    checkpoint_millis: u64,
+    /// Whether it has diverged from another sequence. It then keeps that one's `exporter_index`.
+    has_diverged: bool,
+}
+
+impl Sequence {
+    /// Returns whether `number` was within [`MAX_SEQUENCE_STEP`] of this sequence since the older checkpoint.
+    fn has_passed_number(&self, number: u32) -> bool {
+        let start = self.checkpoint_numbers[0].wrapping_sub(MAX_SEQUENCE_STEP);
+        number.wrapping_sub(start) <= self.number.wrapping_sub(start)
+    }
+
+    fn advance_number(&mut self, number: u32, arrival_millis: u64) {
+        if arrival_millis.abs_diff(self.checkpoint_millis) >= MAX_IDLE_MILLIS {
+            self.checkpoint_numbers = [self.checkpoint_numbers[1], self.number];
+            self.checkpoint_millis = arrival_millis;
+        }
+        (self.number, self.last_millis) = (number, arrival_millis);
+    }
 }
 
 /// The recent sequences of one stream, oldest first.
@@ -33,18 +55,19 @@ impl Sequences {
         };
         // Sequences that have met cannot be told apart.
         self.0.extract_if(index + 1.., |it| is_near(it)).for_each(drop);
-        let Sequence { first_millis, mut exporter_index, .. } = self.0[index];
+        let Sequence { first_millis, mut exporter_index, has_diverged, .. } = self.0[index];
         if get_step(&self.0[index]) > 0 {
             let is_concurrent = |it: &Sequence| {
                 it.exporter_index == exporter_index
+                    && !it.has_diverged
                     && it.last_millis >= first_millis + MIN_OVERLAP_MILLIS
             };
-            if self.0[..index].iter().any(is_concurrent) {
+            if !has_diverged && self.0[..index].iter().any(is_concurrent) {
                 let is_unused = |index: &u8| self.0.iter().all(|it| it.exporter_index != *index);
                 exporter_index = (0..u8::MAX).find(is_unused).unwrap_or(0);
             }
-            self.0[index] =
-                Sequence { number, first_millis, last_millis: arrival_millis, exporter_index };
+            self.0[index].exporter_index = exporter_index;
+            self.0[index].advance_number(number, arrival_millis);
         }
         exporter_index
     }
@@ -54,14 +77,24 @@ impl Sequences {
     fn add_sequence(&mut self, number: u32, arrival_millis: u64) -> u8 {
         self.0.retain(|it| arrival_millis.abs_diff(it.last_millis) <= MAX_IDLE_MILLIS);
         let previous = self.0.iter().min_by_key(|it| number.wrapping_sub(it.number));
-        let exporter_index = previous.map_or(0, |it| it.exporter_index);
+        let origin = self.0.iter().find(|it| it.has_passed_number(number));
+        let exporter_index = origin.or(previous).map_or(0, |it| it.exporter_index);
+        let has_diverged = origin.is_some() || previous.is_some_and(|it| it.has_diverged);
         if self.0.len() >= MAX_SEQUENCE_COUNT
             && let Some(index) = (0..self.0.len()).min_by_key(|&it| self.0[it].last_millis)
         {
             self.0.remove(index);
         }
         let (first_millis, last_millis) = (arrival_millis, arrival_millis);
-        self.0.push(Sequence { number, first_millis, last_millis, exporter_index });
+        self.0.push(Sequence {
+            number,
+            first_millis,
+            last_millis,
+            exporter_index,
+            checkpoint_numbers: [number; 2],
+            checkpoint_millis: arrival_millis,
+            has_diverged,
+        });
         exporter_index
     }
 }

@@ -269,9 +269,7 @@ fn judge_senders<F: AddressFamily>(
                     let surge = scope.find_surge(&rows[0], context.surges);
                     let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
                     let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
-                    if is_trusted
-                        || (is_initial && !shape.is_unambiguous() && !suspicion.is_crafted)
-                    {
+                    if is_trusted || (is_initial && !shape.is_unambiguous()) {
                         continue;
                     }
                     if suspicion.may_be_requested && context.contacts.is_sampled() {

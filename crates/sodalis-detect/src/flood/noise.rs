@@ -182,8 +182,8 @@ fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>]) -> DrawSize {
     DrawSize { typical, max: MAX_DRAW_SAMPLES }
 }
 
-/// Returns the samples of a burst, if the heavy records of `block`, or of its hosts in the open epoch, have
-/// different multiples of them, and the records with only one burst are short.
+/// Returns the samples of a burst, if the heavy records of `block` have different multiples of them, and those
+/// with only one burst are short.
 fn find_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
     let compute_gcd = |mut divisor: u32, mut remainder: u32| {
         while remainder > 0 {
@@ -197,14 +197,9 @@ fn find_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
         row.get_span().oldest - row.get_span().newest <= MAX_BURST_TICKS || row.is_folded()
     };
     let is_dense = |zone| split_by_prefix(zone, 0).nth(MIN_BURST_HOST_COUNT - 1).is_some();
-    let has_varying_record_counts = || {
-        let is_counted = |row: &&FloodRow<F>| row.is_current() && is_heavy_flow(row);
-        let counts = split_by_prefix(block, 0).map(|rows| rows.iter().filter(is_counted).count());
-        counts.clone().filter(|&count| count > 0).min() < counts.max()
-    };
     (samples > 1.0
         && heavy.clone().filter(|row| row.samples == samples).all(is_short)
-        && (heavy.any(|row| row.samples > samples) || has_varying_record_counts())
+        && heavy.any(|row| row.samples > samples)
         && split_by_prefix(block, 2 * F::LEVEL_BITS + RANGE_BITS).any(is_dense))
     .then_some(samples)
 }

@@ -496,3 +496,25 @@ fn client_with_many_short_connections_looks_like_brute_force() {
     let logins = (0..16).map(|index| create_login(index % 5, index, SYN | ACK | PSH, 20));
     assert!(is_reported(&mut Member::default(), logins));
 }
+
+#[test]
+fn both_web_ports_of_an_address_are_separate_targets_of_a_slow_scanner() {
+    let mut member = Member::default();
+    let scanners = (0..20).map(|index| IpAddr::from([45, index, 2, 3]));
+    let mut listed_hosts = std::collections::BTreeSet::new();
+    // The first three probes are 60 s apart, so they move to the list of isolated SYNs.
+    let mut probe_epochs = [2, 8, 14].into_iter().chain((20..50).step_by(2)).zip(0..).peekable();
+    for epoch_index in 0..52 {
+        let probe = probe_epochs.next_if(|it| it.0 == epoch_index);
+        let records = probe.into_iter().flat_map(|(_, index): (u32, u8)| {
+            scanners.clone().map(move |source| {
+                let destination = get_used_address(source, 1, 10 + index % 9);
+                let syn = create_syn(source, destination, if index < 9 { 80 } else { 443 });
+                FlowRecord { sampling_interval: NonZeroU32::new(1), ..syn }
+            })
+        });
+        let report = crate::flood_traffic::run_records(&mut member, records);
+        listed_hosts.extend(crate::flood_traffic::list_hosts(&report));
+    }
+    assert_eq!(listed_hosts.len(), 20);
+}

@@ -150,6 +150,28 @@ fn exporters_that_share_a_port_and_a_domain_differ_by_their_sequences() {
 }
 
 #[test]
+fn exporters_whose_sequences_diverge_keep_their_common_id() {
+    for (rates, lost_count) in [([2800, 1200], 0), ([0, 3000], 0), ([2800, 1200], 50_000)] {
+        let create_datagrams = |seconds: u32| {
+            let offset = seconds + lost_count * u32::from(seconds >= 700);
+            rates.map(|rate| (u64::from(seconds), 1, offset + rate * seconds.saturating_sub(300)))
+        };
+        let ids = identify_datagrams((0..900).flat_map(create_datagrams));
+        assert!(ids.iter().all(|&id| id == ids[0]), "rates={rates:?} lost_count={lost_count}");
+    }
+}
+
+#[test]
+fn exporter_that_starts_at_an_old_number_of_another_gets_its_own_id() {
+    let first = (0..500).map(|it| (u64::from(it), 1, 100 * it));
+    let mut datagrams =
+        Vec::from_iter(first.chain((0..100).map(|it| (400 + u64::from(it), 1, it))));
+    datagrams.sort_unstable();
+    let ids = identify_datagrams(datagrams.into_iter());
+    assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 2);
+}
+
+#[test]
 fn loss_restart_or_reordering_keeps_the_id() {
     let sequences: [fn(u32) -> u32; 5] = [
         |index| 30 * index + 100_000 * (index / 7),

@@ -95,7 +95,7 @@ impl<F: AddressFamily> Candidate<F> {
         let mut fingerprints = Vec::from_iter(syns.list_fingerprints(host, window));
         for attempt in self.list_kind(AttemptKind::ServiceSyn).filter(|it| is_web_port(it.row.port))
         {
-            let fingerprint = syns.compute_fingerprint(attempt.row.destination);
+            let fingerprint = syns.compute_fingerprint(attempt.row.destination, attempt.row.port);
             fingerprints.retain(|&other| other != fingerprint);
         }
         fingerprints.sort_unstable();

@@ -22,7 +22,7 @@ pub fn is_web_port(port: u16) -> bool {
 #[derive(Default)]
 pub struct IsolatedSyns<F: AddressFamily> {
     /// Indexed by the leading bits of the permuted host. An entry has its other bits, the fingerprint
-    /// of the destination and the low bits of the tick. A bucket is in ascending order of time.
+    /// of the target and the low bits of the tick. A bucket is in ascending order of time.
     buckets: Vec<Vec<F::Host>>,
     /// Secret, so that no sender can fill one bucket.
     seed: u64,
@@ -35,11 +35,11 @@ pub struct IsolatedSyns<F: AddressFamily> {
 impl<F: AddressFamily> IsolatedSyns<F> {
     const HOST_BITS: u32 = 8 * size_of::<F::Host>() as u32;
 
-    /// Forgets the SYNs before `window`, and adds the host, destination and time of each of `syns`,
+    /// Forgets the SYNs before `window`, and adds the host, destination, port and time of each of `syns`,
     /// which are later than all others.
     pub fn update_syns(
         &mut self,
-        mut syns: Vec<(F::Host, F::Address, u32)>,
+        mut syns: Vec<(F::Host, F::Address, u16, u32)>,
         window: TrailingWindow,
         seed: u64,
     ) {
@@ -54,11 +54,11 @@ impl<F: AddressFamily> IsolatedSyns<F> {
             bucket.shrink_to(bucket.len() + bucket.len() / 4);
         }
         self.last_tick = window.clock / tick_length;
-        syns.retain(|&(_, _, time)| window.clock - time + time % tick_length < window.epoch_count);
-        syns.sort_unstable_by_key(|&(_, _, time)| time);
-        for (host, destination, time) in syns {
+        syns.retain(|&(.., time)| window.clock - time + time % tick_length < window.epoch_count);
+        syns.sort_unstable_by_key(|&(.., time)| time);
+        for (host, destination, port, time) in syns {
             let (index, host_bits) = self.split_host(host.into());
-            let fingerprint = self.compute_fingerprint(destination);
+            let fingerprint = self.compute_fingerprint(destination, port);
             let low_bits = u32::from(fingerprint) << TICK_BITS | (time / tick_length) & TICK_MASK;
             buckets.resize_with(1 << BUCKET_BITS, Vec::new);
             let bucket = &mut buckets[index];
@@ -70,7 +70,7 @@ impl<F: AddressFamily> IsolatedSyns<F> {
         self.buckets = buckets;
     }
 
-    /// Returns the fingerprint of the destination of each SYN of `host` in `window`.
+    /// Returns the fingerprint of the target of each SYN of `host` in `window`.
     pub fn list_fingerprints(
         &self,
         host: u64,
@@ -84,10 +84,10 @@ impl<F: AddressFamily> IsolatedSyns<F> {
         entries.filter(is_match).map(|entry| Into::<u64>::into(entry) as u16 >> TICK_BITS)
     }
 
-    /// No two addresses of an IPv4 /22 have the same fingerprint.
-    pub fn compute_fingerprint(&self, destination: F::Address) -> u16 {
+    /// No two addresses of an IPv4 /22 have the same fingerprint for one `port`.
+    pub fn compute_fingerprint(&self, destination: F::Address, port: u16) -> u16 {
         let address: u128 = destination.into();
-        let hash = FixedState::with_seed(self.seed).hash_one(address >> FINGERPRINT_BITS);
+        let hash = FixedState::with_seed(self.seed).hash_one((address >> FINGERPRINT_BITS, port));
         (hash as u16 ^ address as u16) % (1 << FINGERPRINT_BITS)
     }
 

@@ -624,7 +624,7 @@ impl<F: AddressFamily> UsedSpace<F> {
             let lifetime = if is_web_port(syn.port) { https_lifetime } else { rules.window_epochs };
             let is_expired = self.clock - syn.time >= lifetime;
             if is_expired && is_web_port(syn.port) && !syn.is_client {
-                isolated_syns.push((host, syn.destination, syn.time));
+                isolated_syns.push((host, syn.destination, syn.port, syn.time));
             }
             !is_expired
         });

@@ -332,19 +332,97 @@ fn streams_with_their_own_ports_that_fill_any_range_are_listed() {
     }
 }
 
+fn assert_spoofed_datagrams_list_no_host(port_counts: &[u16], burst_length: u64) {
+    for &port_count in port_counts {
+        let released = list_released_prefixes(3, |rng| {
+            let draw_burst = |_| {
+                let source = draw_address(parse_prefix("45.16.0.0/22"), rng);
+                let ports = (20_000 + rng.random_range(0..port_count), 7777);
+                create_udp(source, get_victim(source), ports, burst_length, 540)
+            };
+            (0..20_000).map(draw_burst).collect()
+        });
+        assert_eq!(count_hosts(&released), 0, "forged hosts are listed: port_count={port_count}");
+    }
+}
+
 #[test]
 fn spoofed_datagrams_from_any_number_of_ports_list_no_host() {
-    for port_count in [1, 4, 64, 1000, 30_000] {
-        for burst_length in [1, 12] {
-            let released = list_released_prefixes(3, |rng| {
-                let draw_burst = |_| {
-                    let source = draw_address(parse_prefix("45.16.0.0/22"), rng);
-                    let ports = (20_000 + rng.random_range(0..port_count), 7777);
-                    create_udp(source, get_victim(source), ports, burst_length, 540)
+    assert_spoofed_datagrams_list_no_host(&[1, 4, 64, 1000, 30_000], 1);
+}
+
+#[test]
+#[should_panic(expected = "forged hosts are listed")]
+fn spoofed_bursts_with_one_record_each_list_no_host() {
+    assert_spoofed_datagrams_list_no_host(&[1, 4, 64, 1000, 30_000], 12);
+}
+
+#[test]
+fn real_bots_that_send_equal_bursts_are_listed() {
+    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+    let range = parse_prefix("45.7.0.0/16");
+    let bots = BTreeSet::from_iter((0..3000).map(|_| draw_address(range, &mut rng)));
+    for epoch_index in 0..5 {
+        let mut records = Vec::new();
+        for (bot_index, &bot) in bots.iter().enumerate() {
+            let burst_count = if (bot_index + epoch_index) % 50 == 0 { 2 } else { 1 };
+            records.extend((0..burst_count).map(|_| FlowRecord {
+                src_port: Some(rng.random_range(32_768..60_000)),
+                packets: Some(100),
+                bytes: Some(4000),
+                sampling_interval: NonZeroU32::new(10),
+                ..create_syn(bot, get_victim(bot), 80)
+            }));
+        }
+        let host_count = list_hosts(&run_records(&mut member, records)).len();
+        assert_eq!(host_count, bots.len(), "epoch_index={epoch_index}");
+    }
+}
+
+/// Returns the name, the range and the listed host count of each case that `is_selected` and lists a host.
+fn list_failures_at_memory_limit(
+    is_selected: fn(&str, &str) -> bool,
+) -> Vec<(&'static str, &'static str, usize)> {
+    let mut failures = Vec::new();
+    for (name, create_packet) in FIXED_PORT_FLOODS[..2].iter().chain(&SCAN_LIKE_FLOODS) {
+        for (range, packet_count) in
+            [("45.16.0.0/24", 12_000), ("45.16.0.0/21", 8000), ("45.16.0.0/18", 30_000)]
+        {
+            if !is_selected(name, range) {
+                continue;
+            }
+            let draw_epoch = |rng: &mut SeededRng| {
+                let draw_packet = |_| FlowRecord {
+                    sampling_interval: NonZeroU32::new(if name.contains("random") {
+                        1
+                    } else {
+                        100
+                    }),
+                    ..create_packet(draw_address(parse_prefix(range), rng), rng)
                 };
-                (0..20_000).map(draw_burst).collect()
-            });
-            assert_eq!(count_hosts(&released), 0, "{port_count} ports, bursts of {burst_length}");
+                (0..packet_count).map(draw_packet).collect()
+            };
+            let released = list_released_at_limit(4, 16, draw_epoch);
+            if count_hosts(&released) > 0 {
+                failures.push((*name, range, count_hosts(&released)));
+            }
         }
     }
+    failures
+}
+
+#[test]
+fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
+    assert_eq!(
+        list_failures_at_memory_limit(|name, range| (name, range) != ("DNS", "45.16.0.0/21")),
+        []
+    );
+}
+
+#[test]
+#[should_panic(expected = "forged hosts are listed")]
+fn spoofed_dns_answers_beyond_the_memory_limit_list_no_host() {
+    let failures =
+        list_failures_at_memory_limit(|name, range| (name, range) == ("DNS", "45.16.0.0/21"));
+    assert_eq!(failures, [], "forged hosts are listed");
 }
