@@ -50,6 +50,11 @@ That first epoch is **open**: its seal probably ends at `max_seal_deadline_ms`, 
 With the finder's 130 members and one busy loop, on a busy machine, every epoch that closed over 10 s after a pause of 7, 16 or 43 s was complete within 5.8 s, in one run each.
 The old code got no result there even before the pause. 2,000 members have not been run again, on machines or in the simulation.
 
+## Regression: a second fault left out healthy members
+
+An independent model that tested the fix hung a node, or cut a gateway's paths, within 12 s of a CPU shortage. A gateway then needed up to 3.8 s to get around the fault, because two of its timeouts had the allowance, while the seal came after 3 s.
+The seal's deadline now grows by twice the group's allowance, up to `max_seal_deadline_ms`. A stopped gateway then delays a result by up to 3.2 s more. The test is `group_whose_overload_lengthens_the_timeouts_of_gateways_waits_that_much_longer`.
+
 ## Cost
 
 While a group lacks CPU time, and for 12 s afterwards, it and its gateways notice a fault up to 1.6 s later. A faulty party can cause that by loading the nodes. A leader that alone waits over about 130 ms sends fewer heartbeats, and may be replaced; that follows from the code. An idle node wakes one more thread every 0.6 s.

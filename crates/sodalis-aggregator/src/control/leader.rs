@@ -131,6 +131,7 @@ async fn propose_records(
             leadership_millis: clock.compute_age(scaled_election_time).as_millis() as u64,
             arrivals: &arrivals,
             catch_up_millis,
+            overload_allowance_millis: context.get_group_overload_allowance().as_millis() as u64,
             queue: &EvaluationQueue::new(),
             view_timers: &view_timers,
             silent_groups,

@@ -28,6 +28,8 @@ pub struct Planner<'a> {
     pub leadership_millis: u64,
     /// The [`Plan::arrivals`] of this leader's last plan.
     pub arrivals: &'a ArrivalsByEpoch,
+    /// By how much a gateway's timeouts for this group are longer, because most of its voters lack CPU time.
+    pub overload_allowance_millis: u64,
     /// The [`Plan::catch_up_millis`] of this leader's last plan.
     pub catch_up_millis: u64,
     /// The result of the last [`Self::update_queue`] of this leader.

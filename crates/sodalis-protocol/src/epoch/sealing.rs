@@ -26,6 +26,8 @@ const ARRIVAL_GAP_DIVISOR: u64 = 4;
 /// Arrivals extend the wait only to this multiple of the time that the backlog took. Otherwise a few
 /// members could hold every seal until `max_seal_deadline_ms`, by delivering one after the other.
 const MAX_BACKLOG_FACTOR: u64 = 2;
+/// A gateway's way around a hung node or a cut path has this many timeouts with the overload allowance.
+const ALLOWANCE_FACTOR: u64 = 2;
 /// How long past `seal_deadline_ms`, or past the end of a later backlog, one of four groups waits for the
 /// certificate of an upload that it has accepted. If another group fails, or withholds its acceptance,
 /// the gateway must first upload to the spare.
@@ -307,7 +309,9 @@ impl Planner<'_> {
         if has_enough_contributors && is_expectation_reliable && awaited.peek().is_none() {
             return true;
         }
-        if elapsed_ms < timing.seal_deadline_ms
+        let deadline_ms =
+            timing.seal_deadline_ms + ALLOWANCE_FACTOR * self.overload_allowance_millis;
+        if elapsed_ms < deadline_ms
             || self.leadership_millis < timing.seal_deadline_ms / NEW_LEADER_DELAY_DIVISOR
         {
             return false;
@@ -318,8 +322,7 @@ impl Planner<'_> {
         let is_arriving = last_event_millis.is_some_and(|millis| elapsed_ms < millis + gap_ms)
             && elapsed_ms < MAX_BACKLOG_FACTOR * backlog_end_millis;
         let awaits_spare = !self.needs_all_groups(epoch)
-            && elapsed_ms
-                < timing.seal_deadline_ms.max(backlog_end_millis) + CERTIFICATE_TIMEOUT_MILLIS;
+            && elapsed_ms < deadline_ms.max(backlog_end_millis) + CERTIFICATE_TIMEOUT_MILLIS;
         !awaited.any(|name| is_arriving || awaits_spare && open.accepted.contains_key(name))
     }
 }

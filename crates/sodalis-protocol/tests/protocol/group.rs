@@ -35,6 +35,7 @@ pub fn create_default_planner<'a>(
         leadership_millis: 0,
         arrivals: const { &ArrivalsByEpoch::new() },
         catch_up_millis: 0,
+        overload_allowance_millis: 0,
         queue: const { &EvaluationQueue::new() },
         view_timers: const { &ViewTimers::new() },
         silent_groups: GroupSet::default(),

@@ -34,6 +34,14 @@ fn list_certificates(
 
 /// Returns the offset of the seal of `FIRST` from its close, and the number of members in it.
 fn run_until_seal(groups: GroupSet, events: &[(u64, Event)]) -> (u64, usize) {
+    run_with_allowance(groups, events, 0)
+}
+
+fn run_with_allowance(
+    groups: GroupSet,
+    events: &[(u64, Event)],
+    overload_allowance_millis: u64,
+) -> (u64, usize) {
     let keys = TestConsortium::with_groups(groups, MEMBER_COUNT, |_| {});
     let mut group = Group::with_consortium(GroupId::A, keys.consortium);
     for member in (0..MEMBER_COUNT).map(TestConsortium::get_member_name) {
@@ -59,7 +67,8 @@ fn run_until_seal(groups: GroupSet, events: &[(u64, Event)]) -> (u64, usize) {
         }
         let unix_millis = group.consortium.get_close_millis(FIRST) + offset_ms;
         let planner = group.create_planner(unix_millis, group.leadership_millis);
-        let plan = Planner { arrivals: &arrivals, ..planner }.create_plan();
+        let plan =
+            Planner { arrivals: &arrivals, overload_allowance_millis, ..planner }.create_plan();
         if plan.records.iter().any(|it| matches!(it, Record::Seal(seal) if seal.epoch == FIRST)) {
             return (offset_ms, group.state.get_open_epochs()[&FIRST].certificates.len());
         }
@@ -112,4 +121,12 @@ fn upload_to_the_spare_is_awaited_after_a_backlog_that_outlasts_the_deadline() {
     assert_eq!(run_until_seal(GroupSet::FOUR, &events), (6_500, MEMBER_COUNT - 1));
     events.push((6_200, Event::Certificate(FIRST, MEMBER_COUNT - 1)));
     assert_eq!(run_until_seal(GroupSet::FOUR, &events), (6_200, MEMBER_COUNT));
+}
+
+#[test]
+fn group_whose_overload_lengthens_the_timeouts_of_gateways_waits_that_much_longer() {
+    let mut events = list_certificates(0, MEMBER_COUNT - 1, 500, 0);
+    assert_eq!(run_with_allowance(GroupSet::THREE, &events, 1_600), (6_200, MEMBER_COUNT - 1));
+    events.push((4_500, Event::Certificate(FIRST, MEMBER_COUNT - 1)));
+    assert_eq!(run_with_allowance(GroupSet::THREE, &events, 1_600), (4_500, MEMBER_COUNT));
 }

@@ -87,9 +87,14 @@ impl BodyTemplate {
         let events: Vec<Event> =
             events.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?;
         let sentences = events.iter().map(describe_event);
+        // Chat services refuse an empty text.
+        let text = match events.len() {
+            0 => "Some events were lost.".to_owned(),
+            event_count => join_sentences(sentences, event_count),
+        };
         let variables = context! {
             member => member.to_string(),
-            text => join_sentences(sentences, events.len()),
+            text,
             events => Value::from(Serde(&events)),
             compacted => *has_gap,
         };
@@ -171,6 +176,16 @@ mod tests {
             let result = BodyTemplate::compile_source(&source, &[EventType::OwnFloodStarted]);
             assert_eq!(result.map(drop).unwrap_err().to_string(), expected);
         }
+    }
+
+    #[test]
+    fn notice_of_lost_events_has_a_text() {
+        let source = r#"["{{ text }}", {{ compacted }}]"#;
+        let template = BodyTemplate::compile_source(source, &[EventType::OwnFloodStarted]).unwrap();
+        let message =
+            EventMessage { member: "m01".parse().unwrap(), has_gap: true, events: Vec::new() };
+        let body = template.render_body(&message).unwrap();
+        assert_eq!(body.unwrap(), r#"["Some events were lost.", true]"#);
     }
 
     #[test]
