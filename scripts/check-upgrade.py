@@ -38,6 +38,8 @@ SEAL_DEADLINE_SECONDS = 3
 # Nodes stop at these times after a close, in turn: before and during the uploads, during the
 # evaluation, and while idle. So every mixture of releases in a group also completes an epoch.
 NODE_STOP_OFFSET_SECONDS = itertools.cycle([-0.1, 0.25, 0.5, 0.8, 5.0])
+# The end of the version number that build-next-release.sh sets.
+PATCHED_RELEASE_SUFFIX = ".999"
 # What next-release.patch logs. Each line shows that one addition met an old or a new peer.
 EXPECTED_LOG_TEXTS = [
     "next release: a collector's field is 0",
@@ -122,8 +124,10 @@ class Upgrade:
         node, gateway = consortium.processes["a"][0], consortium.processes[member][0]
         old_release = get_release(old_binary)
         consortium.wait_for_status(f" {MEMBERS[-2]}), {old_release} ({member})\n")
-        output = self.run_step(node, PROPOSE, LEVEL="3")
-        assert f"could not follow feature_level 3: member {member} ({old_release})\n" in output
+        old_level = json.loads(consortium.run_online("a", "status", "--json"))["feature_level"]
+        level = old_level + 1
+        output = self.run_step(node, PROPOSE, LEVEL=str(level))
+        assert f"not follow feature_level {level}: member {member} ({old_release})\n" in output
         for party in "abc":
             signer = consortium.processes[party][0]
             sign = f"{SIGN.rstrip()} --ignore-releases"
@@ -144,10 +148,11 @@ class Upgrade:
         assert gateway.child
         exit_code = gateway.child.wait((first_epoch + 1) * EPOCH_SECONDS - time.time())
         assert exit_code == 1 and get_current_epoch() == first_epoch
-        assert "supports at most 2; upgrade Sodalis" in (gateway.directory / "log").read_text()
+        log = (gateway.directory / "log").read_text()
+        assert f"supports at most {old_level}; upgrade Sodalis" in log
         self.restarting_members[first_epoch - 1].add(member)
         self.replace_binary(member, gateway, new_binary)
-        consortium.wait_for_status("feature_level 3 is in effect")
+        consortium.wait_for_status(f"feature_level {level} is in effect")
 
 
 def run_upgrades(consortium: Consortium, new_binary: Path, records_per_second: int) -> None:
@@ -169,8 +174,9 @@ def run_upgrades(consortium: Consortium, new_binary: Path, records_per_second: i
     epochs = range(first_epoch, get_current_epoch() + 2)
     excused = upgrade.restarting_members
     violations = [it for name in MEMBERS for it in consortium.check_ledger(name, epochs, excused)]
-    logs = "".join((it.directory / "log").read_text() for it in consortium.list_processes())
-    violations += [f"no process has logged {it!r}" for it in EXPECTED_LOG_TEXTS if it not in logs]
+    if get_release(new_binary).endswith(PATCHED_RELEASE_SUFFIX):
+        logs = "".join((it.directory / "log").read_text() for it in consortium.list_processes())
+        violations += [f"no log has {it!r}" for it in EXPECTED_LOG_TEXTS if it not in logs]
     if violations:
         raise SystemExit("\n".join(violations))
     print(f"all {len(epochs)} epochs are published, with every member that was not restarting")
@@ -178,7 +184,7 @@ def run_upgrades(consortium: Consortium, new_binary: Path, records_per_second: i
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--next-binary", type=Path, required=True, help="build-next-release.sh")
+    parser.add_argument("--next-binary", type=Path, required=True, help="has one more level")
     arguments = parse_arguments(parser, base_port=23200)
     with open_consortium(arguments, arguments.binary) as consortium:
         run_upgrades(consortium, arguments.next_binary.resolve(), arguments.records_per_second)

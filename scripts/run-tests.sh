@@ -9,6 +9,8 @@ cd "$(dirname "$0")/.."
 
 # The commit of release 0.3.0, which founds the consortium of `check-lifecycle.py`.
 OLD_RELEASE_COMMIT=7cd75187
+# The commit of release 0.4.0, from which `check-upgrade.py` upgrades.
+PREVIOUS_RELEASE_COMMIT=ec810099
 failed_steps=()
 
 # Runs its arguments as a command, and records a failure.
@@ -22,12 +24,18 @@ run_profile() {
     cargo nextest run --workspace --locked --profile "$@"
 }
 
+# Usage: build_releases COMMIT DIRECTORY
+# Builds COMMIT in DIRECTORY/build, and the working tree in `target`.
+build_releases() {
+    rm -rf "$2" && mkdir -p "$2/source" &&
+        git archive "$1" | tar -x -C "$2/source" &&
+        (cd "$2/source" && cargo build --release --locked --package sodalis --target-dir ../build) &&
+        cargo build --release --locked --package sodalis --target-dir target
+}
+
 check_lifecycle() {
     local directory=$PWD/target/lifecycle
-    rm -rf "$directory" && mkdir -p "$directory/source" &&
-        git archive "$OLD_RELEASE_COMMIT" | tar -x -C "$directory/source" &&
-        (cd "$directory/source" && cargo build --release --locked --package sodalis --target-dir ../build) &&
-        cargo build --release --locked --package sodalis --target-dir target &&
+    build_releases "$OLD_RELEASE_COMMIT" "$directory" &&
         scripts/check-lifecycle.py --old-binary "$directory/build/release/sodalis" --directory "$directory/run"
 }
 
@@ -38,6 +46,13 @@ run_checker() {
         cargo build --release --locked --workspace --bins --example machine_faults --target-dir target &&
         target/release/sodalis-checker run --namespaces --dir "$directory" --cycles 1 --groups "$@" \
             -- --members 8 --collectors-per-member 2
+}
+
+check_upgrade_from_previous_release() {
+    local directory=$PWD/target/previous-release
+    build_releases "$PREVIOUS_RELEASE_COMMIT" "$directory" &&
+        scripts/check-upgrade.py --binary "$directory/build/release/sodalis" \
+            --next-binary target/release/sodalis --directory "$directory/run"
 }
 
 check_upgrade() {
@@ -69,6 +84,7 @@ extended)
     run_step run_checker 3 --fault-library target/release/examples/libmachine_faults.so \
         --rounds short-pauses,link-delays,wrong-clocks,distant-clocks,clocks-ahead,slow-nodes,new-version
     run_step check_lifecycle
+    run_step check_upgrade_from_previous_release
     run_step check_upgrade
     run_step scripts/check-installation.sh
     ;;

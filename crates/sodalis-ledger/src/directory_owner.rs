@@ -23,7 +23,8 @@ pub(crate) fn check_directory_owner(data_directory: &Path, party: &Party) -> any
             && name != get_file_name(party)
         {
             bail!(
-                "{} has the data of {}, not of {party}; empty it, or set another data_directory",
+                "{} has the data of {}, not of {party}; correct the party or data_directory in \
+                 the configuration file",
                 data_directory.display(),
                 owner.replacen('-', " ", 1)
             );

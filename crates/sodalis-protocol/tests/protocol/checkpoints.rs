@@ -245,6 +245,40 @@ fn two_operators_cannot_sign_a_result_that_the_groups_have_not_decided() {
     }
 }
 
+/// A known issue. A gateway cannot tell a new approval of that operator from the one that it never
+/// deleted, and two such returns could then replace each other.
+#[test]
+#[should_panic(expected = "Approvals { received: 0, expected: 4 }")]
+fn checkpoint_counts_the_approvals_of_an_operator_that_returns_with_its_earlier_key() {
+    let mut history = Arc::unwrap_or_clone(TestConsortium::new(5).consortium);
+    let (first_operator, mut approvals) =
+        (history.get_latest().groups.c.clone(), Approvals::from_history(&history));
+    let successor_key = SigningKey::from_seed([10; 32]);
+    let mut handover = history.get_latest().create_successor(FIRST + 1);
+    handover.replaced_group = Some(C);
+    handover.groups.c.signing_key = SigningKey::from_seed([11; 32]).get_public_key();
+    handover.groups.c.operator_key = Some(successor_key.get_public_key());
+    handover.groups.c.authorities = vec!["authority of the successor".into()];
+    let mut proposal = Proposal::new(handover);
+    [get_operator_key(A), get_operator_key(B), successor_key]
+        .iter()
+        .for_each(|it| proposal.sign(it));
+    let proposal = Some(Arc::new(proposal));
+    let checkpoint = Checkpoint { proposal, ..create_failures(&history, FIRST + 1) };
+    for entry in sign_entries(&checkpoint, &[A, B].map(get_operator_key), &history).unwrap() {
+        history.apply_entry(&entry).unwrap();
+    }
+    approvals.0.extend(Approvals::from_history(&history).0);
+
+    let mut version = history.get_latest().create_successor(FIRST + 300);
+    (version.replaced_group, version.groups.c) = (Some(C), first_operator);
+    let proposal = Some(Arc::new(Proposal::new(version)));
+    let report = approvals.select_pending(&history, FIRST + 200);
+    let reports = (0..5).map(|index| (TestConsortium::get_member_name(index), report.clone()));
+    let checkpoint = Checkpoint { proposal, ..Checkpoint::new(history.get_genesis()) };
+    checkpoint.check_approvals(&reports.collect(), &history).unwrap();
+}
+
 /// Group b checks the replacement of c, and later group c that of b. An honest member only adds approvals,
 /// and the first member reports whatever each group needs.
 #[test]
