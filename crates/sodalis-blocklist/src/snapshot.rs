@@ -80,6 +80,9 @@ pub struct BlocklistSummary {
     /// The UDP source ports of the reflected floods in the unexpired results, in ascending order.
     #[serde(default)]
     pub reflection_ports: Vec<u16>,
+    /// The same for the reflected floods that the member itself has had in those epochs.
+    #[serde(skip)]
+    pub own_reflection_ports: Vec<u16>,
     /// The results cannot name this port or a higher one, because of their `max_probed_port`.
     #[serde(skip)]
     pub first_unprobed_port: Option<u16>,

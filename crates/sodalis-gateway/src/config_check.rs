@@ -1,8 +1,12 @@
 //! The checks of `gateway.toml` that the start, a reload and `sodalis config check` share.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
 use sodalis_collector::CollectorSettings;
+use sodalis_host::Host;
 use sodalis_ledger::Participant;
 use sodalis_protocol::{Consortium, Epoch, Party};
 
@@ -62,6 +66,17 @@ impl GatewayConfig {
             );
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_output_paths`], but it succeeds if a disk does not answer within `duration`.
+    pub(crate) async fn check_responsive_outputs(
+        &self,
+        host: &Arc<dyn Host>,
+        duration: Duration,
+    ) -> anyhow::Result<()> {
+        let config = self.clone();
+        let check = host.run_blocking(move || config.check_output_paths());
+        tokio::time::timeout(duration, check).await.unwrap_or(Ok(()))
     }
 
     /// Fails if the next start could not use a history, key directory or data directory that differs

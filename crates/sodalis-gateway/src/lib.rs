@@ -60,7 +60,8 @@ use metrics::Metrics;
 pub use outbox::Alarm;
 use outbox::Outbox;
 pub use process::{
-    RESTART_EXIT_STATUS, create_gateway_runtime, run_gateway, start_embedded_collector,
+    EXIT_JOB_TIMEOUT, RESTART_EXIT_STATUS, create_gateway_runtime, run_gateway,
+    start_embedded_collector,
 };
 pub use results::EpochSummary;
 use results::ResultSlot;

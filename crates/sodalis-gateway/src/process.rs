@@ -28,6 +28,8 @@ use super::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, Report
 /// Tells the supervisor to leave the outputs alone, because the next process continues them. It is
 /// `EX_TEMPFAIL` of `sysexits.h`.
 pub const RESTART_EXIT_STATUS: u8 = 75;
+/// How long an exit waits for a blocking job, whose disk may hang.
+pub const EXIT_JOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a start waits for the groups to serve a version that allows the settings.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The hung disk of one output must not prevent a start.
@@ -145,6 +147,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         }
     };
     tracing::info!("the gateway of {} serves http://{}", config.member, config.http_listen);
+    let mut view_tasks = Box::pin(views.clone().run_tasks());
     let mut termination = tokio::select! {
         terminated = wait_for_termination() => terminated?,
         never = gateway.clone().run_tasks(Arc::new(intake.clone())) => match never {},
@@ -161,27 +164,43 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
         never = gateway.save_count_baselines_periodically() => match never {},
-        never = views.clone().run_tasks() => match never {},
+        never = &mut view_tasks => match never {},
         never = notify_watchdog(&views.blocklist) => match never {},
         never = follow_reloads(reload_signal, &views, collector.as_ref()) => match never {},
     };
-    let preparation = match termination {
-        Termination::Restart => views.prepare_restart().await,
-        _ => views.prepare_exit().await,
+    let prepare_outputs = async {
+        stop_tasks(view_tasks).await;
+        match termination {
+            Termination::Restart => views.prepare_restart().await,
+            _ => views.prepare_exit().await,
+        }
     };
-    if let Err(error) = preparation {
+    // The supervisor may kill the process before slow outputs have been updated.
+    let save_state = async {
+        if let Err(error) = gateway.retry_outbox_changes().await {
+            tracing::error!(%error, "the receipts that are in memory only are lost");
+        }
+        if let Some(collector) = collector {
+            collector.stop_listeners().await;
+        }
+        intake.save_final_window().await;
+        gateway.save_count_baselines().await;
+        tracing::info!("the gateway has stopped counting flows");
+    };
+    if let (Err(error), ()) = tokio::join!(prepare_outputs, save_state) {
         tracing::error!("the outputs cannot keep their entries through a restart: {error:#}");
         termination = Termination::Stop;
     }
-    if let Err(error) = gateway.retry_outbox_changes().await {
-        tracing::error!(%error, "the receipts that are in memory only are lost");
-    }
-    if let Some(collector) = collector {
-        collector.stop_listeners().await;
-    }
-    intake.save_final_window().await;
-    gateway.save_count_baselines().await;
     Ok(termination)
+}
+
+/// Dropping `tasks` ends them at once, and then waits for their blocking jobs.
+async fn stop_tasks(tasks: impl Send + 'static) {
+    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || drop((tasks, sender)));
+    if tokio::time::timeout(EXIT_JOB_TIMEOUT, receiver).await.is_err() {
+        tracing::warn!("an output or the store has not answered within {EXIT_JOB_TIMEOUT:?}");
+    }
 }
 
 /// Reloads at each SIGHUP, and gives the settings of every reload to the embedded `collector`.
@@ -242,9 +261,7 @@ async fn check_config(config: &GatewayConfig, participant: &Participant) -> anyh
     // The parts of the gateway log its warnings.
     config.check_settings(&history, history.get_epoch_at(sodalis_host::get_unix_millis()))?;
     log_missed_deadlines(config, &history)?;
-    let config = config.clone();
-    let check = participant.host.run_blocking(move || config.check_output_paths());
-    tokio::time::timeout(OUTPUT_CHECK_TIMEOUT, check).await.unwrap_or(Ok(()))
+    config.check_responsive_outputs(&participant.host, OUTPUT_CHECK_TIMEOUT).await
 }
 
 fn log_missed_deadlines(config: &GatewayConfig, consortium: &Consortium) -> anyhow::Result<()> {

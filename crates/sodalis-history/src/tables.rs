@@ -30,7 +30,7 @@ const SEQUENCE_CHUNK_LENGTH: usize = 8192;
 
 /// Values by name, in JSON.
 pub const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
-/// Long sequences that are replaced as a whole. By name and chunk index: [`encode_rows`].
+/// Long sequences that are extended, or replaced as a whole. By name and chunk index: [`encode_rows`].
 const SEQUENCES: TableDefinition<(&str, u32), &[u8]> = TableDefinition::new("sequences");
 /// Events with consecutive ids. By the last id: the first id, the time in Unix milliseconds, and
 /// the compressed JSON lines.
@@ -147,11 +147,21 @@ pub fn read_sequence<T: DeserializeOwned>(
 pub fn write_sequence(
     transaction: &WriteTransaction,
     name: &str,
+    rows: impl Iterator<Item: Serialize>,
+) -> Result<()> {
+    transaction.open_table(SEQUENCES)?.retain_in((name, 0)..=(name, u32::MAX), |_, _| false)?;
+    extend_sequence(transaction, name, rows)
+}
+
+pub fn extend_sequence(
+    transaction: &WriteTransaction,
+    name: &str,
     mut rows: impl Iterator<Item: Serialize>,
 ) -> Result<()> {
     let mut table = transaction.open_table(SEQUENCES)?;
-    table.retain_in((name, 0)..=(name, u32::MAX), |_, _| false)?;
-    for index in 0.. {
+    let last_chunk = table.range((name, 0)..=(name, u32::MAX))?.next_back().transpose()?;
+    let first_index = last_chunk.map_or(0, |(key, _)| key.value().1 + 1);
+    for index in first_index.. {
         let chunk = Vec::from_iter(rows.by_ref().take(SEQUENCE_CHUNK_LENGTH));
         if chunk.is_empty() {
             break;

@@ -104,15 +104,17 @@ impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Sequence<F> {
 }
 
 /// Returns the ports of [`ReflectedTraffic::Udp`], if the results name 1 to [`MAX_REFLECTION_PORT_COUNT`]
-/// besides those of the other vectors. The ports that they cannot name follow as a range, whose
+/// besides those of the other vectors. That limit includes the member's own. The ports that they cannot name follow as a range, whose
 /// bounds `range_separator` joins.
 pub(super) fn list_reflection_ports(
     summary: &BlocklistSummary,
     range_separator: &str,
 ) -> Option<Vec<String>> {
-    let mut ports = summary.reflection_ports.clone();
-    ports.retain(|&port| port != 0 && get_amplification_vector(port).is_none());
-    (1..=MAX_REFLECTION_PORT_COUNT).contains(&ports.len()).then(|| {
+    let has_no_vector = |&port: &u16| port != 0 && get_amplification_vector(port).is_none();
+    let is_named = summary.reflection_ports.iter().any(has_no_vector);
+    let all_ports = summary.reflection_ports.iter().chain(&summary.own_reflection_ports);
+    let mut ports = std::collections::BTreeSet::from_iter(all_ports.copied().filter(has_no_vector));
+    (is_named && ports.len() <= MAX_REFLECTION_PORT_COUNT).then(|| {
         ports.retain(|&port| summary.first_unprobed_port.is_none_or(|first| port < first));
         let range = summary
             .first_unprobed_port

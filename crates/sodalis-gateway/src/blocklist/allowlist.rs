@@ -32,6 +32,8 @@ pub(super) struct Allowlist {
     gateway: Arc<Gateway>,
     stored: Arc<Mutex<Contents>>,
     write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether the start could not rewrite the file or its copy.
+    needs_repair: bool,
 }
 
 #[derive(Clone, Default)]
@@ -68,15 +70,32 @@ impl Allowlist {
                 tracing::error!("{error:#}; the gateway uses its copy");
             }
             // A full disk must not stop the start.
-            if let Err(error) = repair_allowlist(&*disk, &entries) {
-                tracing::warn!("cannot rewrite the allowlist or its copy: {error}");
-            }
-            anyhow::Ok(entries)
+            let repair = repair_allowlist(&*disk, &entries).inspect_err(|error| {
+                tracing::warn!("cannot rewrite the allowlist or its copy: {error}")
+            });
+            anyhow::Ok((entries, repair.is_err()))
         };
-        let entries = gateway.host.run_blocking(read_entries).await?;
+        let (entries, needs_repair) = gateway.host.run_blocking(read_entries).await?;
         let entries = entries.into_iter().map(|entry| (entry.prefix, entry)).collect();
         let stored = Arc::new(Mutex::new(Contents { entries, ..Contents::default() }));
-        Ok(Self { gateway, stored, write_lock: Arc::default() })
+        Ok(Self { gateway, stored, write_lock: Arc::default(), needs_repair })
+    }
+
+    /// Repeats a repair that has failed at the start.
+    pub async fn repair_files(&self) -> Infallible {
+        let mut needs_repair = self.needs_repair;
+        while needs_repair {
+            tokio::time::sleep(WRITE_RETRY_DELAY).await;
+            let write_guard = self.write_lock.clone().lock_owned().await;
+            let entries = Vec::from_iter(self.stored.lock().entries.values().cloned());
+            let disk = self.gateway.host.get_disk();
+            let repair = move || {
+                let _write_guard = write_guard;
+                repair_allowlist(&*disk, &entries)
+            };
+            needs_repair = self.gateway.host.run_blocking(repair).await.is_err();
+        }
+        std::future::pending().await
     }
 
     /// Returns the number of changes since the start.

@@ -2,18 +2,27 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use sodalis_blocklist::{Blocklist, MispDeletion};
 use sodalis_history::Store;
+use sodalis_host::{Host, write_durably};
+use sodalis_protocol::Epoch;
 use tokio::time::{sleep, timeout};
 
 use crate::MaterializedViews;
 
 /// It tells a later process that the store may lack attributes. It is empty, so it fits on a full disk.
 const MARKER_FILE: &str = "misp-unrecorded";
+/// It tells the next process that this one has ended with every attribute recorded or marked.
+const EXIT_FILE: &str = "misp-closed";
+/// A store that lacks this many closed epochs at a start may have hung during a fetch.
+const MIN_LAG_EPOCH_COUNT: u64 = 2;
+/// A disk that hangs must not prevent an exit.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const STORE_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Twice the largest list. They take about 150 MB.
@@ -27,9 +36,18 @@ pub struct MispRecorder {
     write_lock: Arc<tokio::sync::Mutex<()>>,
     /// The task that repeats failed writes holds it.
     retry_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether the earlier process may have ended without either file.
+    is_exit_unchecked: AtomicBool,
 }
 
 impl MispRecorder {
+    pub async fn open_on_host(host: &Arc<dyn Host>) -> Self {
+        let disk = host.get_disk();
+        let remove_file = move || disk.remove_file(EXIT_FILE).and_then(|()| disk.sync_path(""));
+        let is_exit_unchecked = host.run_blocking(remove_file).await.is_err().into();
+        Self { is_exit_unchecked, ..Self::default() }
+    }
+
     /// Blocks. The caller holds `write_lock`.
     fn store_unrecorded_prefixes(&self, store: &Store) -> anyhow::Result<()> {
         let mut prefixes = std::mem::take(&mut *self.unrecorded_prefixes.lock());
@@ -42,6 +60,38 @@ impl MispRecorder {
 }
 
 impl MaterializedViews {
+    /// Creates the marker that an earlier process could not, because its disk hung or took no file.
+    /// The store of that process ends before `next_epoch`.
+    pub(crate) async fn check_misp_exit(&self, next_epoch: Option<Epoch>) {
+        let is_unchecked = &self.blocklist.misp_recorder.is_exit_unchecked;
+        let start_epoch = self.gateway.get_start_epoch();
+        if is_unchecked.load(Ordering::Relaxed)
+            && next_epoch.is_some_and(|epoch| epoch + MIN_LAG_EPOCH_COUNT <= start_epoch)
+        {
+            let disk = self.gateway.host.get_disk();
+            let create_marker = move || Ok(write_durably(&*disk, MARKER_FILE, &[])?);
+            self.retry_storage_job("mark the MISP feed as incomplete", create_marker).await;
+        }
+        is_unchecked.store(false, Ordering::Relaxed);
+    }
+
+    /// Tells the next process whether the store may lack attributes. The API must have ended.
+    pub(crate) async fn close_misp_feed(&self) {
+        let (recorder, disk) = (self.blocklist.misp_recorder.clone(), self.gateway.host.get_disk());
+        let close = async {
+            let _guard = recorder.write_lock.lock().await;
+            let name = match recorder.unrecorded_prefixes.lock().is_empty() {
+                false => MARKER_FILE,
+                true if recorder.is_exit_unchecked.load(Ordering::Relaxed) => return Ok(()),
+                true => EXIT_FILE,
+            };
+            self.gateway.host.run_blocking(move || disk.write_file(name, &[])).await
+        };
+        if let Err(error) = timeout(EXIT_TIMEOUT, close).await.unwrap_or_else(|it| Err(it.into())) {
+            tracing::debug!(%error, "cannot create {EXIT_FILE}");
+        }
+    }
+
     /// Records that the feed serves `blocklist`, and returns its deletions. It returns none while the
     /// store fails or hangs, so that the feed still has the current entries.
     pub(crate) async fn record_misp_feed(

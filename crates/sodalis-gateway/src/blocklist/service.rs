@@ -86,6 +86,8 @@ struct State {
     restored_prefixes: Option<Vec<IpNet>>,
     /// The last epoch that published each source port of a reflected flood.
     reflection_ports: BTreeMap<u16, Epoch>,
+    /// The same for the member's own reports, which have the ports that too few members report.
+    own_reflection_ports: BTreeMap<u16, Epoch>,
     /// The last epoch with each `max_probed_port` that released a source of `udp_reflection`.
     max_probed_ports: BTreeMap<u16, Epoch>,
     newest_epoch: Option<Epoch>,
@@ -143,7 +145,7 @@ impl BlocklistService {
             allowlist,
             selections: Arc::new(read_selections(&gateway.host).await),
             saved_selection_change_count: Arc::default(),
-            misp_recorder: Arc::default(),
+            misp_recorder: Arc::new(MispRecorder::open_on_host(&gateway.host).await),
             state: Arc::new(State::new(policy.clone()).into()),
             current: watch::Sender::new(None),
             load_deadline: Instant::now() + Duration::from_secs(settings.expiry_seconds),
@@ -381,7 +383,9 @@ impl BlocklistService {
         });
         self.restore_into(&mut successor.listings, &Vec::from_iter(entries));
         let resumption = std::mem::take(&mut state.resumption);
-        *state = State { readiness: state.readiness, resumption, ..*successor };
+        let own_reflection_ports = std::mem::take(&mut state.own_reflection_ports);
+        *state =
+            State { readiness: state.readiness, resumption, own_reflection_ports, ..*successor };
         self.publish_if_outdated(state).await;
         true
     }
@@ -440,6 +444,10 @@ impl BlocklistService {
         self.allowlist.store_corrected_times().await
     }
 
+    pub async fn repair_allowlist(&self) -> Infallible {
+        self.allowlist.repair_files().await
+    }
+
     pub fn list_allowlist(&self) -> Vec<AllowlistEntry> {
         self.allowlist.list_active_entries()
     }
@@ -496,6 +504,11 @@ impl BlocklistService {
     }
 
     async fn publish_if_outdated(&self, mut state: OwnedMutexGuard<State>) {
+        // They take effect with the next list, so that the member's traffic causes no further work.
+        if let Some((epoch, report)) = &*self.intake.watch_reports().borrow() {
+            let ports = report.activity.reflection_ports.iter();
+            state.own_reflection_ports.extend(ports.map(|&port| (port, *epoch)));
+        }
         let (consortium, now_millis) =
             (self.gateway.get_consortium(), self.gateway.clock.get_unix_millis());
         let is_behind =
@@ -552,6 +565,9 @@ impl BlocklistService {
             let ports =
                 state.reflection_ports.iter().filter(|(_, epoch)| **epoch >= first_unexpired_epoch);
             blocklist.summary.reflection_ports = ports.map(|(&port, _)| port).collect();
+            state.own_reflection_ports.retain(|_, epoch| *epoch >= first_unexpired_epoch);
+            blocklist.summary.own_reflection_ports =
+                state.own_reflection_ports.keys().copied().collect();
             let probed_ports = state.max_probed_ports.iter();
             blocklist.summary.first_unprobed_port = probed_ports
                 .filter(|(_, epoch)| **epoch >= first_unexpired_epoch)

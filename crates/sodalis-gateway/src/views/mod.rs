@@ -102,11 +102,14 @@ impl MaterializedViews {
         // Until `report_needed_results` knows better.
         gateway.ledger.set_first_needed_epoch(Epoch(0));
         let blocklist =
-            BlocklistService::open_for_gateway(gateway.clone(), intake.clone(), config, registry);
+            BlocklistService::open_for_gateway(gateway.clone(), intake.clone(), config, registry)
+                .await?;
+        let own_floods = OwnFloods::new(registry);
+        own_floods.add_address_space(&config.address_space, &config.unused_space);
         let timing = gateway.get_consortium().get_latest().timing;
         let store = Arc::new(Store::new(gateway.host.get_disk(), timing, gateway.retention));
         Ok(Arc::new(Self {
-            blocklist: blocklist.await?,
+            blocklist,
             events: EventFeed::new(gateway.host.clone(), store.clone()),
             store,
             store_path: config.data_directory.join(Store::FILE_NAME),
@@ -116,7 +119,7 @@ impl MaterializedViews {
             value_meter: ValueMeter::new(registry),
             timeline: Timeline::new(registry),
             own_sources: OwnSources::new(&config.address_space, registry),
-            own_floods: OwnFloods::new(registry),
+            own_floods,
             receivers: Receivers::new(PreparedReceivers::from_config(config)?, registry),
             reloader: Reloader::new(config, registry),
             storage_errors: Mutex::default(),
@@ -137,6 +140,7 @@ impl MaterializedViews {
                 never = self.follow_recent_results() => never,
                 never = self.blocklist.apply_expiries() => never,
                 never = self.blocklist.store_allowlist_times() => never,
+                never = self.blocklist.repair_allowlist() => never,
                 never = self.blocklist.measure_impact() => never,
                 never = self.blocklist.update_outputs() => never,
                 never = self.update_store() => never,
@@ -190,7 +194,7 @@ impl MaterializedViews {
     }
 
     /// Repeats the blocking `job` until it succeeds. Meanwhile the status shows its error.
-    async fn retry_storage_job<T: Send + 'static>(
+    pub(crate) async fn retry_storage_job<T: Send + 'static>(
         &self,
         operation: &'static str,
         job: impl FnOnce() -> anyhow::Result<T> + Clone + Send + 'static,

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
+use jiff::SignedDuration;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use sodalis_detect::{Evidence, FloodTotals, FloodedDestination};
+use sodalis_detect::{Counter, Evidence, FloodTotals, FloodedDestination};
 use sodalis_history::{OwnFlood, OwnFloodUpdate};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::{Configuration, Timing};
@@ -36,6 +37,8 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_LISTED_COUNT: usize = 100;
 /// Bounds the memory while the store cannot be written.
 const MAX_UNSTORED_COUNT: usize = 100_000;
+/// An exporter is recognized across this many changes of the address space.
+const MAX_SPACE_COUNT: usize = 16;
 
 type FloodGauges = Family<[(&'static str, String); 3], Gauge>;
 
@@ -73,6 +76,12 @@ struct FloodTable {
     inherited: Option<Vec<OwnFlood>>,
     /// The last epoch with a record of each exporter that has recently sent one.
     feed_epochs: BTreeMap<u64, Epoch>,
+    /// The hashes of the latest address spaces. A feed's ID is the XOR of one with its exporter's hash.
+    space_hashes: VecDeque<u64>,
+    /// Records that follow a flood's `last_seen` by this much or more belong to another flood.
+    max_gap: SignedDuration,
+    /// The last closed epoch whose predecessor this process has not closed, as after a suspension.
+    resumption_epoch: Epoch,
     /// The epoch that the detector closed last.
     closed_epoch: Epoch,
     /// The epoch that this process closed first.
@@ -101,6 +110,10 @@ struct OngoingFlood {
 /// Yields each closed epoch once its floods can be announced.
 pub(super) struct FloodFollower(watch::Receiver<FloodTable>);
 
+fn is_continuation(earlier: &OwnFlood, later: &OwnFlood, max_gap: SignedDuration) -> bool {
+    later.first_seen.duration_since(earlier.last_seen) < max_gap
+}
+
 impl FloodTable {
     fn add_evidence(
         &mut self,
@@ -109,13 +122,17 @@ impl FloodTable {
         timing: Timing,
         window_seconds: u32,
     ) {
-        self.closed_epoch = epoch;
+        if std::mem::replace(&mut self.closed_epoch, epoch) + 1 != epoch {
+            self.resumption_epoch = epoch;
+        }
         if !evidence.feeds.is_empty() {
             self.first_record_epoch.get_or_insert(epoch);
         }
         let elapsed_count = epoch.0.abs_diff(self.first_closed_epoch.get_or_insert(epoch).0);
         let window_count = u64::from(window_seconds) / timing.epoch_seconds;
         self.is_complete = elapsed_count >= window_count + END_EPOCH_COUNT;
+        let gap_seconds = (window_count + END_EPOCH_COUNT) * timing.epoch_seconds;
+        self.max_gap = SignedDuration::from_secs(gap_seconds as i64);
         self.feed_epochs.extend(evidence.feeds.keys().map(|&feed| (feed, epoch)));
         self.feed_epochs
             .retain(|_, last| epoch.0.abs_diff(last.0) < window_count + END_EPOCH_COUNT);
@@ -140,6 +157,13 @@ impl FloodTable {
                 spoofed: destination.spoofed,
                 shared: None,
             };
+            if let Some(earlier) = self.ongoing.get(&flood.get_key())
+                && earlier.last_records.0 < self.resumption_epoch
+                && !is_continuation(&earlier.flood, &flood, self.max_gap)
+            {
+                self.ended.push_back((earlier.flood, true));
+                self.ongoing.remove(&flood.get_key());
+            }
             let record_epoch = destination.last_epoch;
             let ongoing = self.ongoing.entry((prefix, vector)).or_insert(OngoingFlood {
                 flood,
@@ -155,12 +179,14 @@ impl FloodTable {
         self.merge_inherited_floods();
         // The clock may have stepped back.
         let has_ended = |it: &OngoingFlood| epoch.0.abs_diff(it.listed_epoch.0) >= END_EPOCH_COUNT;
-        let ended = self.ongoing.extract_if(.., |_, ongoing| has_ended(ongoing));
-        let ended = Vec::from_iter(ended.map(|(_, OngoingFlood { flood, last_records, .. })| {
+        let ended = Vec::from_iter(self.ongoing.extract_if(.., |_, ongoing| has_ended(ongoing)));
+        let ended = Vec::from_iter(ended.into_iter().map(|(_, ongoing)| {
+            let (record_epoch, feeds) = ongoing.last_records;
             // An exporter that flushes once in a window can do so an epoch early.
-            let min_epoch = last_records.0 + window_count.saturating_sub(1).max(1);
-            let has_stopped = |feed| self.feed_epochs.get(feed).is_none_or(|&it| it < min_epoch);
-            (flood, last_records.1.iter().any(has_stopped))
+            let min_epoch = record_epoch + window_count.saturating_sub(1).max(1);
+            let flows_stopped = record_epoch < self.resumption_epoch
+                || feeds.iter().any(|&feed| !self.has_record_since(feed, min_epoch));
+            (ongoing.flood, flows_stopped)
         }));
         if !ended.is_empty() {
             self.flows_stopped = ended.iter().any(|&(_, flows_stopped)| flows_stopped);
@@ -170,13 +196,33 @@ impl FloodTable {
         self.mark_shared_floods();
     }
 
+    /// Returns whether the exporter of `feed` has a record from `min_epoch` on, with any address space.
+    fn has_record_since(&self, feed: u64, min_epoch: Epoch) -> bool {
+        let is_recent = |feed| self.feed_epochs.get(&feed).is_some_and(|&it| it >= min_epoch);
+        let hashes = &self.space_hashes;
+        is_recent(feed)
+            || hashes.iter().any(|old| hashes.iter().any(|new| is_recent(feed ^ old ^ new)))
+    }
+
+    /// An inherited flood that this process does not continue ends with the mark, because the
+    /// records that followed its last ones may have been lost.
     fn merge_inherited_floods(&mut self) {
         let Some(inherited) = &mut self.inherited else { return };
         inherited.retain(|earlier| {
-            let Some(OngoingFlood { flood, .. }) = self.ongoing.get_mut(&earlier.get_key()) else {
-                return !self.is_complete;
-            };
-            *flood = flood.merge_earlier(earlier);
+            let key = earlier.get_key();
+            // The store may have been read only after the end of this process's first flood.
+            let ended =
+                self.ended.iter_mut().map(|(flood, _)| flood).find(|it| it.get_key() == key);
+            match ended.or(self.ongoing.get_mut(&key).map(|ongoing| &mut ongoing.flood)) {
+                None if !self.is_complete => return true,
+                Some(flood) if is_continuation(earlier, flood, self.max_gap) => {
+                    *flood = flood.merge_earlier(earlier);
+                }
+                successor => {
+                    self.flows_stopped |= successor.is_none();
+                    self.ended.push_front((*earlier, true));
+                }
+            }
             false
         });
     }
@@ -250,6 +296,18 @@ impl OwnFloods {
         self.update_table(|table| table.add_evidence(epoch, evidence, timing, window_seconds));
     }
 
+    /// Takes the address space of the start or of a reload, which gives each exporter another feed.
+    pub fn add_address_space(&self, address_space: &[IpNet], unused_space: &[IpNet]) {
+        // As in `Counts::list_feeds`, the lowest bit is not part of the ID.
+        let hash = Counter::new(address_space, unused_space).get_feed_id() >> 1;
+        self.table.send_if_modified(|FloodTable { space_hashes, .. }| {
+            space_hashes.retain(|&other| other != hash);
+            space_hashes.push_front(hash);
+            space_hashes.truncate(MAX_SPACE_COUNT);
+            false
+        });
+    }
+
     /// Takes the `floods` that an earlier process has announced and not ended.
     pub fn inherit_floods(&self, floods: Vec<OwnFlood>) {
         self.update_table(|table| {
@@ -268,7 +326,6 @@ impl OwnFloods {
         let mut update = OwnFloodUpdate { epoch, ..OwnFloodUpdate::default() };
         self.table.send_if_modified(|table| {
             update.is_complete = table.is_complete;
-            update.has_records = !table.feed_epochs.is_empty();
             update.ongoing = table.list_floods(epoch);
             update.ended = std::mem::take(&mut table.ended).into();
             false

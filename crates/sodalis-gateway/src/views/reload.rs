@@ -22,8 +22,8 @@ use crate::metrics::add_metric;
 const RELOADABLE_KEYS: [&str; 6] =
     ["address_space", "unused_space", "detection", "blocklist", "enrichment", "webhooks"];
 const TOKEN_KEYS: [&str; 2] = ["api_token_file", "api_read_token_file"];
-/// The default token files are on the data disk, whose hang must not prevent a reload.
-const TOKEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The hang of an output's disk, or of the data disk with the default token files, must not prevent a reload.
+const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Reloader {
     pub start_config: GatewayConfig,
@@ -91,6 +91,7 @@ impl MaterializedViews {
         let _guard = self.reloader.lock.lock().await;
         let reload = async {
             let mut prepared = self.prepare_config().await?;
+            prepared.config.check_responsive_outputs(&self.gateway.host, DISK_TIMEOUT).await?;
             prepared.restart_keys.extend(self.replace_tokens(&prepared.config).await?);
             anyhow::Ok(self.apply_config(prepared))
         };
@@ -106,23 +107,33 @@ impl MaterializedViews {
 
     /// Like [`Self::prepare_restart`], for a process without a successor that renews nftables timeouts.
     pub async fn prepare_exit(&self) -> anyhow::Result<()> {
-        self.blocklist.renew_nftables_timeouts().await;
-        self.prepare_restart().await
+        self.save_state_during(async {
+            self.blocklist.renew_nftables_timeouts().await;
+            self.withdraw_removed_outputs().await
+        })
+        .await
     }
 
     /// Empties the outputs that neither the next process nor `--withdraw` will know. Fails if the
     /// configuration is invalid. [`Self::run_tasks`] must have ended.
     pub async fn prepare_restart(&self) -> anyhow::Result<()> {
-        let result = match GatewayConfig::read_file(&self.reloader.start_config.path) {
+        self.save_state_during(self.withdraw_removed_outputs()).await
+    }
+
+    /// The supervisor may kill the process while `update` waits for an output, or a save for the data disk.
+    async fn save_state_during<T>(&self, update: impl Future<Output = T>) -> T {
+        let selections = self.blocklist.save_final_selections();
+        tokio::join!(update, selections, self.save_own_reports(), self.close_misp_feed()).0
+    }
+
+    async fn withdraw_removed_outputs(&self) -> anyhow::Result<()> {
+        match GatewayConfig::read_file(&self.reloader.start_config.path) {
             Ok(config) => {
                 self.blocklist.withdraw_outputs_except(&config.blocklist.outputs).await;
                 Ok(())
             }
             Err(error) => self.blocklist.withdraw_unexpiring_outputs().await.and(Err(error)),
-        };
-        self.blocklist.save_final_selections().await;
-        self.save_own_reports().await;
-        result
+        }
     }
 
     /// Reads the API's tokens again, after it has checked the other files on the data disk. Returns the
@@ -143,7 +154,7 @@ impl MaterializedViews {
             ApiTokens::check_files(&config)?;
             ApiTokens::load_or_create(&token_config, &*disk)
         });
-        let Ok(tokens) = tokio::time::timeout(TOKEN_TIMEOUT, load).await else {
+        let Ok(tokens) = tokio::time::timeout(DISK_TIMEOUT, load).await else {
             return Ok(TOKEN_KEYS.map(String::from).into());
         };
         self.reloader.api_tokens.send_replace(tokens?.map(Arc::new));
@@ -168,7 +179,6 @@ impl MaterializedViews {
                  gateway was started, so it needs a restart"
             );
             config.check_settings(&gateway.get_consortium(), gateway.get_current_epoch())?;
-            config.check_output_paths()?;
             let collectors = start_config.collector.as_ref().zip(config.collector.as_ref());
             let keys =
                 [&RELOADABLE_KEYS[..], &TOKEN_KEYS, &CollectorSettings::RELOADABLE_KEYS].concat();
@@ -188,6 +198,7 @@ impl MaterializedViews {
         let PreparedConfig { config, collector, policy, receivers, restart_keys } = prepared;
         let expiry = Duration::from_secs(config.blocklist.expiry_seconds);
         self.gateway.ledger.set_size_limit(self.reloader.start_config.max_result_bytes, expiry);
+        self.own_floods.add_address_space(&config.address_space, &config.unused_space);
         self.blocklist.replace_policy(policy);
         self.replace_receivers(receivers);
         self.own_sources.set_address_space(&config.address_space);

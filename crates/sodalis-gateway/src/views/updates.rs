@@ -153,6 +153,7 @@ impl MaterializedViews {
         let (store, gateway) = (self.store.clone(), self.gateway.clone());
         let import = move || store.import_events(gateway.get_time());
         let position = self.retry_storage_job("restore the events of a backup", import).await;
+        self.check_misp_exit(position.next_epoch).await;
         (Position { generation, ..position }, self.check_for_lost_events(position.next_epoch).await)
     }
 

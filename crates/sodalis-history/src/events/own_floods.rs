@@ -20,8 +20,6 @@ pub struct OwnFloodUpdate {
     /// Whether an announced flood that `ongoing` lacks has ended. A detector that has just started
     /// may not have seen it yet.
     pub is_complete: bool,
-    /// Whether any flow record has arrived recently.
-    pub has_records: bool,
 }
 
 impl Tracker {
@@ -40,7 +38,8 @@ impl Tracker {
             let ongoing_keys = BTreeSet::from_iter(update.ongoing.iter().map(OwnFlood::get_key));
             let keys = self.own_floods.keys().filter(|key| !ongoing_keys.contains(key));
             for key in Vec::from_iter(keys.copied()) {
-                self.end_own_flood(key, !update.has_records, update.epoch, now);
+                // No process has seen its end.
+                self.end_own_flood(key, true, update.epoch, now);
             }
         }
         for &flood in &update.ongoing {

@@ -447,8 +447,7 @@ fn start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end() {
         shared: None,
     };
     let record_floods = |store: &Store, ongoing, ended, is_complete, seconds| {
-        let update =
-            OwnFloodUpdate { epoch: Epoch(9), ongoing, ended, is_complete, has_records: true };
+        let update = OwnFloodUpdate { epoch: Epoch(9), ongoing, ended, is_complete };
         store.record_own_floods(&update, get_time(seconds)).unwrap();
         Vec::from_iter(read_events(store, 0).into_iter().map(|event| event.change))
     };
@@ -457,7 +456,7 @@ fn start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end() {
     let [directory, restored_directory] = [(); 2].map(|()| TempDir::new().unwrap());
     let store = open_store(&directory);
     // The first flood has ended while the store could not be written.
-    let expected = [start.clone(), end.clone(), start.clone()];
+    let expected = [start.clone(), end, start.clone()];
     assert_eq!(record_floods(&store, vec![flood], vec![(flood, false)], true, 10), expected);
     record_hosts(&store, 0..1, 20);
     store.remove_events_before(get_time(20)).unwrap();
@@ -467,5 +466,6 @@ fn start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end() {
     let store = open_store(&restored_directory);
     assert_eq!(store.import_events(get_time(30)).unwrap().next_epoch, None);
     assert_eq!(record_floods(&store, vec![], vec![], false, 40), expected[..1]);
+    let end = Change::OwnFloodEnded { flood, flows_stopped: true };
     assert_eq!(record_floods(&store, vec![], vec![], true, 50), [start, end]);
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use sodalis_gateway::blocklist::withdraw_entries;
-use sodalis_gateway::{RESTART_EXIT_STATUS, create_gateway_runtime, run_gateway};
+use sodalis_gateway::{EXIT_JOB_TIMEOUT, RESTART_EXIT_STATUS, create_gateway_runtime, run_gateway};
 use sodalis_host::Termination;
 
 #[derive(clap::Args)]
@@ -24,9 +24,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         runtime.shutdown_background();
         return result;
     }
-    if runtime.block_on(run_gateway(&arguments.config))? == Termination::Restart {
-        // That waits for the blocking jobs, as any other return does.
-        drop(runtime);
+    let termination = runtime.block_on(run_gateway(&arguments.config));
+    runtime.shutdown_timeout(EXIT_JOB_TIMEOUT);
+    if termination? == Termination::Restart {
         std::process::exit(RESTART_EXIT_STATUS.into());
     }
     Ok(())

@@ -3,6 +3,7 @@
 use std::fs;
 
 use nix::sys::signal::Signal;
+use nix::sys::stat::Mode;
 use sodalis_gateway::RESTART_EXIT_STATUS;
 
 use crate::support::{TestCluster, create_probes, send_signal, wait_until};
@@ -71,4 +72,41 @@ fn sighup_applies_exporters_and_sigusr2_keeps_the_outputs() {
     edit_config(&cluster, "m01", "blocklist.outputs", "'invalid'");
     assert_eq!(cluster.stop_process("m01", Signal::SIGUSR2).unwrap().code(), Some(0));
     assert!(["a1", "m01-c1"].iter().all(|name| cluster.fetch_text(name, "/metrics").is_some()));
+}
+
+#[test]
+fn stop_saves_the_scan_window_without_waiting_for_an_output() {
+    let mut cluster = TestCluster::start_processes("");
+    let [log, stopping, saved] =
+        ["log", "stopping", "saved"].map(|name| cluster.get_process_path("m01", name));
+    // The gateway logs that text after it has saved the window.
+    let script = format!(
+        "test -e {stopping:?} || exit 0; \
+         until grep -q \"has stopped counting\" {log:?}; do sleep 0.1; done; touch {saved:?}"
+    );
+    let output =
+        format!("[{{ format = 'text', path = 'list', command = ['sh', '-c', '{script}'] }}]");
+    edit_config(&cluster, "m01", "blocklist.outputs", &output);
+    reload_process(&cluster, "m01", "is reloaded");
+    let list = cluster.get_process_path("m01", "list");
+    wait_until("the output exists", || list.exists().then_some(()));
+    edit_config(&cluster, "m01", "blocklist.outputs", "[]");
+    fs::write(stopping, "").unwrap();
+    cluster.stop_process("m01", Signal::SIGTERM);
+    assert!(saved.exists());
+
+    // With `max_entries`, the output first reads its file, which blocks for a FIFO.
+    nix::unistd::mkfifo(&cluster.get_process_path("m01", "fifo"), Mode::S_IRWXU).unwrap();
+    let outputs = "[{ format = 'text', path = 'fifo', policy.max_entries = 5 }, { format = 'text', path = 'list' }]";
+    edit_config(&cluster, "m01", "blocklist.outputs", outputs);
+    fs::remove_file(&list).unwrap();
+    cluster.restart_process("m01");
+    wait_until("the other output exists", || list.exists().then_some(()));
+    send_signal(cluster.get_process("m01").pid, Signal::SIGUSR2);
+    wait_until("the gateway has saved the window", || {
+        (fs::read_to_string(&log).unwrap().matches("has stopped counting").count() == 2)
+            .then_some(())
+    });
+    let status = cluster.stop_process("m01", Signal::SIGUSR2).unwrap();
+    assert_eq!(status.code(), Some(RESTART_EXIT_STATUS.into()));
 }

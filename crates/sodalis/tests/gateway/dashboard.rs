@@ -246,7 +246,6 @@ fn stop_keeps_the_own_reports_of_its_last_epochs() {
 }
 
 #[test]
-#[should_panic(expected = "own reports are lost")]
 fn crash_keeps_the_own_reports_of_its_last_epochs() {
     let gateway = TestGateway::start_gateway("");
     report_many_sources(&gateway);
@@ -255,10 +254,10 @@ fn crash_keeps_the_own_reports_of_its_last_epochs() {
         let value = gateway.fetch_json("/v1/status")["blocklist_value"].take();
         (value["entry_count"] == 21_600).then_some(value)
     });
-    assert_eq!(value["unreported_count"], 100, "own reports are lost");
+    assert_eq!(value["unreported_count"], 100);
 }
 
-/// Reports all but 100 listed sources. With over 10,000 rows, the second epoch's are not stored at once.
+/// Reports all but 100 listed sources. With over 10,000 rows, the second epoch does not store all rows.
 fn report_many_sources(gateway: &TestGateway) {
     for (sources, expected) in [(0..21_000, [600, 0]), (21_000..21_500, [100, 500])] {
         let records = Vec::from_iter(sources.flat_map(create_probes));

@@ -266,7 +266,7 @@ fn webhook_loses_no_event_to_a_failing_receiver_or_a_restart() {
 #[test]
 fn events_are_filtered_by_type_and_time_and_summarized_in_the_timeline() {
     let gateway = TestGateway::start_gateway("");
-    gateway.publish_findings(&Findings {
+    let start_epoch = gateway.publish_findings(&Findings {
         sources: create_scanners(300),
         ..create_shared_flood(Vector::Ntp)
     });
@@ -274,7 +274,7 @@ fn events_are_filtered_by_type_and_time_and_summarized_in_the_timeline() {
     gateway.append_failed_epochs(70);
     gateway.publish_sources(Vec::new());
     gateway.wait_for_store();
-    gateway.publish_sources(Vec::new());
+    let end_epoch = gateway.publish_sources(Vec::new());
     let all_events = wait_until("the flood has ended and the entries have expired", || {
         Some(fetch_events(&gateway, "")).filter(|events| events.len() == 602)
     });
@@ -302,7 +302,16 @@ fn events_are_filtered_by_type_and_time_and_summarized_in_the_timeline() {
     let expected = [("07:50", 0, 0), ("08:00", 300, 0), ("08:10", 0, 300)]
         .map(|(time, listed, removed)| json!([format!("2027-01-15T{time}:00Z"), listed, removed]));
     assert_eq!(Vec::from_iter(counts), expected);
-    let [start, end] = [0, 1].map(|it| floods[it].get("occurred").unwrap_or(&floods[it]["time"]));
+    let [start, end] =
+        [(&floods[0], start_epoch), (&floods[1], end_epoch)].map(|(event, epoch)| {
+            let close_millis = gateway.keys.consortium.get_close_millis(epoch) as i64;
+            let close_time = jiff::Timestamp::from_millisecond(close_millis).unwrap();
+            let time: jiff::Timestamp = event["time"].as_str().unwrap().parse().unwrap();
+            assert!(time >= close_time, "{event}");
+            let is_late = time.duration_since(close_time) > jiff::SignedDuration::from_secs(10);
+            assert_eq!(event["occurred"], json!(is_late.then_some(close_time)), "{event}");
+            event.get("occurred").unwrap_or(&event["time"])
+        });
     let period = json!({ "is_own": false, "vector": "ntp", "start": start, "end": end });
     assert_eq!(timeline["floods"], json!([period]));
 }

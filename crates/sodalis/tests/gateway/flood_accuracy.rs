@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use sodalis_flow::FlowRecord;
 use sodalis_sketch::{Activity, Findings, Flood, Vector};
 
-use crate::own_floods::wait_for_flood_events;
+use crate::own_floods::{create_shared_flood, wait_for_flood_events};
 use crate::receivers::RecordingServer;
 use crate::support::*;
 
@@ -279,15 +279,71 @@ fn end_of_a_flood_says_whether_its_exporter_has_stopped() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the end was not observed")]
-fn flood_that_ends_during_a_stop_is_marked() {
+/// Runs a flood of 10 s, and then 12 epochs that the gateway's detector misses.
+fn miss_end_of_flood(has_restart: bool) -> TestGateway {
     let gateway = TestGateway::start_gateway("");
-    run_epoch(&gateway, &[SentFlood::new([1, 1], 0..1)], 0);
+    let records = [create_flood_record([1, 1], 1), create_flood_record([1, 2], 1)];
+    gateway.detect_in_records(&[&records]);
+    gateway.publish_findings(&create_shared_flood(Vector::Ntp));
     wait_for_flood_events(&gateway, 1);
     gateway.append_failed_epochs(12);
-    let gateway = gateway.restart_gateway("");
-    (0..=FLOOD_WINDOW_EPOCH_COUNT + 2).for_each(|index| _ = run_epoch(&gateway, &[], index));
-    let end = wait_for_flood_events(&gateway, 2).remove(1);
-    assert_eq!(end["flows_stopped"], true, "the end was not observed");
+    gateway.set_time(FIRST_EPOCH + 12, 1);
+    if has_restart { gateway.restart_gateway("") } else { gateway }
+}
+
+#[test]
+fn flood_that_ends_during_a_stop_or_a_suspension_is_marked() {
+    for has_restart in [true, false] {
+        let gateway = miss_end_of_flood(has_restart);
+        (0..=FLOOD_WINDOW_EPOCH_COUNT + 2).for_each(|index| _ = run_epoch(&gateway, &[], index));
+        let end = wait_for_flood_events(&gateway, 2).remove(1);
+        assert_eq!(end["flows_stopped"], true, "has_restart={has_restart}: {end}");
+    }
+}
+
+#[test]
+fn new_flood_after_a_stop_or_a_suspension_inherits_nothing() {
+    for (has_restart, delay_epoch_count) in [(true, 0), (true, 4), (false, 0)] {
+        let gateway = miss_end_of_flood(has_restart);
+        (0..delay_epoch_count).for_each(|index| _ = run_epoch(&gateway, &[], index));
+        gateway.detect_in_records(&[&[create_flood_record([1, 1], 1)]]);
+        let epoch = gateway.publish_sources(Vec::new());
+        let start_time = json!(Timestamp::from_second(10 * epoch.0 as i64).unwrap());
+        let [old_start, old_end, start] = wait_for_flood_events(&gateway, 3).try_into().unwrap();
+        assert_eq!(
+            json!([old_end["type"], old_end["last_seen"], old_end["flows_stopped"]]),
+            json!(["own_flood_ended", old_start["last_seen"], true])
+        );
+        assert_eq!(start["type"], "own_flood_started");
+        let status = gateway.fetch_json("/v1/status")["own_floods"]["heaviest"][0].take();
+        for flood in [start, status] {
+            assert_eq!(flood["first_seen"], start_time, "{flood}");
+            assert_rates([&flood["peak_packets_per_second"], &flood["peak_bits_per_second"]], 1);
+            assert_ne!(flood["shared"], true, "{flood}");
+        }
+    }
+}
+
+#[test]
+fn reload_of_the_address_space_marks_only_the_flood_of_a_stopped_exporter() {
+    for has_records in [true, false] {
+        let gateway = TestGateway::start_gateway("");
+        let (flood, ordinary) = ([create_flood_record([1, 1], 1)], [create_ordinary_record()]);
+        gateway.detect_in_records(&[&ordinary, &flood]);
+        gateway.publish_sources(Vec::new());
+        wait_for_flood_events(&gateway, 1);
+        for (index, space) in (0..=FLOOD_WINDOW_EPOCH_COUNT).zip(19..) {
+            if index < 2 {
+                let config = gateway.read_file("gateway.toml");
+                let config =
+                    config.replace(&format!("128.0/{}", space - 1), &format!("128.0/{space}"));
+                std::fs::write(gateway.get_path("gateway.toml"), config).unwrap();
+                gateway.run_command("reload").unwrap();
+            }
+            gateway.detect_in_records(&[&ordinary, &ordinary[..usize::from(has_records)]]);
+            gateway.publish_sources(Vec::new());
+        }
+        let end = wait_for_flood_events(&gateway, 2).remove(1);
+        assert_eq!(end["flows_stopped"] == true, !has_records, "{end}");
+    }
 }

@@ -260,3 +260,18 @@ fn events_are_served_while_reads_of_a_result_hang() {
         assert_contains(&response.body_mut().read_to_string().unwrap(), "11.0.0.1");
     });
 }
+
+#[test]
+#[should_panic(expected = "no list is served")]
+fn list_is_served_before_a_restarted_gateway_has_read_the_results() {
+    let gateway = TestGateway::start_gateway("");
+    let epoch = publish_uncached_result(&gateway);
+    let gateway = gateway.restart_after_change("", Groups::Ahead(epoch + 11), |directory| {
+        // The gateway then waits for a download of this result.
+        let mut files = directory.join("ledger/bodies-v1").read_dir().unwrap().flatten();
+        let file =
+            files.find(|it| it.file_name().to_string_lossy().starts_with(&format!("{epoch}-")));
+        std::fs::remove_file(file.unwrap().path()).unwrap();
+    });
+    assert_eq!(gateway.fetch_response("/v1/blocklist").0, 200, "no list is served");
+}

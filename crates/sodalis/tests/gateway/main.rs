@@ -10,6 +10,7 @@ mod bouncers;
 #[path = "../common/mod.rs"]
 mod common;
 mod conditional_requests;
+mod consumers;
 mod custom_bouncer;
 #[path = "../common/daemon.rs"]
 mod daemon;
@@ -17,6 +18,7 @@ mod dashboard;
 mod enforcement;
 mod enrichment;
 mod events;
+mod faulty_disk;
 mod flood_accuracy;
 mod full_disk;
 mod full_list;

@@ -112,3 +112,29 @@ fn feed_deletes_the_attributes_that_it_served_while_the_store_failed() {
 fn feed_deletes_the_attributes_of_a_process_that_ended_while_the_store_failed() {
     check_deletion_after_store_failure(true);
 }
+
+/// The member contributes to no epoch meanwhile, so the next process finds no loss of events.
+#[test]
+fn feed_deletes_the_attributes_of_a_process_that_could_write_nothing() {
+    let settings = "blocklist.enforce = true";
+    for is_crash in [true, false] {
+        let gateway = TestGateway::start_gateway(settings);
+        gateway.publish_sources(create_scanners(1));
+        gateway.wait_for_store();
+        if !is_crash {
+            gateway.prepare_exit().unwrap();
+        }
+        // A disk that hangs during a fetch leaves the same files as the absence of that fetch.
+        gateway.set_time(FIRST_EPOCH + 70, 1);
+        let gateway = gateway.restart_gateway(settings);
+        gateway.append_failed_epochs(70);
+        gateway.publish_sources(vec![create_scanner("12.0.0.1")]);
+        gateway.fetch_json("/v1/history/11.0.0.1");
+        wait_until("the feed has a deletion only after a crash", || {
+            let attributes = fetch_event(&gateway)["Attribute"].take();
+            let is_deleted =
+                attributes[1]["value"] == "11.0.0.1" && attributes[1]["deleted"] == true;
+            (is_deleted == is_crash).then_some(())
+        });
+    }
+}

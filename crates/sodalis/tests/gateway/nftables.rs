@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::sync::Arc;
 
-use sodalis_sketch::Vector;
+use sodalis_sketch::{Source, Vector};
 use tempfile::TempDir;
 
+use crate::consumers::list_matched_hosts;
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
 
@@ -207,4 +208,57 @@ fn elements_of_a_long_list_last_until_their_expiry_after_an_exit() {
         let ruleset = container.run_nft("list ruleset");
         (ruleset.matches(" timeout 1h").count() == 100 && is_load_complete(&ruleset)).then_some(())
     });
+}
+
+#[test]
+#[should_panic(expected = "elements expire early")]
+fn elements_of_a_long_list_last_until_their_expiry_after_a_crash() {
+    let Some(container) = Container::start_process() else { panic!("elements expire early") };
+    let settings = container.format_settings("max_script_entries = 0", "true");
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(create_scanners(100));
+    container.wait_for_list(&gateway);
+    gateway.reload_settings(&format!("blocklist.expiry_seconds = 7200\n{settings}"));
+    gateway.run_command("allowlist add 11.0.0.1 --reason audit").unwrap();
+    container.wait_for_list(&gateway);
+    drop(gateway);
+    let count = container.run_nft("list ruleset").matches(" timeout 1h").count();
+    assert_eq!(count, 99, "elements expire early");
+}
+
+#[test]
+fn source_whose_action_changes_has_a_rule_after_every_difference() {
+    let Some(container) = Container::start_process() else { return };
+    let record_ruleset = format!("{} list ruleset >> rulesets", container.nft);
+    let settings = container.format_settings("max_script_entries = 0", &record_ruleset);
+    let format_settings = |seconds| format!("blocklist.expiry_seconds = {seconds}\n{settings}");
+    let gateway = TestGateway::start_in(container.directory.clone(), &format_settings(7200));
+    let scanners = create_scanners(9000);
+    let create_reflector =
+        |it: &Source| create_flooder(&it.hosts[0].addr().to_string(), &[Vector::Ntp]);
+    gateway.publish_sources(scanners.iter().map(create_reflector).collect());
+    gateway.append_failed_epochs(100);
+    gateway.publish_sources(scanners);
+    wait_until("the kernel has the last result", || {
+        let ruleset = container.run_nft("list ruleset");
+        (is_load_complete(&ruleset) && ruleset.matches(" timeout 1h59m").count() == 9000)
+            .then_some(())
+    });
+    // The result that calls them reflectors expires, so all move to another set.
+    std::fs::remove_file(gateway.get_path("rulesets")).unwrap();
+    gateway.reload_settings(&format_settings(600));
+    wait_until("all are blocked", || {
+        let ruleset = container.run_nft("list ruleset");
+        (ruleset.contains("@blocked_v4_32")
+            && ruleset.matches(" expires ").count() == 9000
+            && !ruleset.contains("@reflectors"))
+        .then_some(())
+    });
+    let rulesets = gateway.read_file("rulesets");
+    for ruleset in rulesets
+        .split_inclusive("\n}\n")
+        .filter(|it| it.starts_with("table") && it.ends_with("\n}\n"))
+    {
+        assert_eq!(list_matched_hosts(ruleset).len(), 9000);
+    }
 }

@@ -434,6 +434,22 @@ fn damaged_allowlist_is_replaced_by_its_copy() {
 }
 
 #[test]
+fn repair_of_the_allowlist_is_repeated_until_it_succeeds() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.run_command("allowlist add 11.0.0.1 --reason customer").unwrap();
+    let path = "data/allowlist-v1.json";
+    let (contents, temporary_path) =
+        (gateway.read_file(path), gateway.get_path(&format!("{path}.tmp")));
+    fs::write(gateway.get_path(path), contents.replace("11.0.0.1", "11.0.0.3")).unwrap();
+    // As on a full disk, the temporary file cannot be written.
+    fs::create_dir(&temporary_path).unwrap();
+    let gateway = gateway.restart_gateway("");
+    assert_ne!(gateway.read_file(path), contents);
+    fs::remove_dir(temporary_path).unwrap();
+    wait_for_file(&gateway, path, |text| text == contents);
+}
+
+#[test]
 fn result_lists_and_streams_wait_for_the_catch_up() {
     let gateway = TestGateway::start_gateway("");
     let epoch = gateway.publish_sources(Vec::new());

@@ -5,10 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::Arc;
 
+use sodalis_flow::FlowRecord;
 use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::enforcement::{BYSTANDER, Link, REFLECTOR, SCANNER, publish_attackers};
+use crate::flood_accuracy::{create_flood_record, create_ordinary_record};
 use crate::namespace::Namespace;
 use crate::requirements::find_program;
 use crate::support::*;
@@ -177,7 +179,46 @@ fn udp_reflector_with_an_unnamed_port_stays_limited_beside_a_named_port() {
     assert_contains(&script, "meta l4proto udp");
 }
 
-/// The entry reflects from port 3283, which too few members report, and another flood from port 69.
+#[test]
+fn udp_reflector_is_limited_on_the_port_from_which_it_floods_this_member() {
+    for (named_ports, expected) in
+        [(vec![69], "proto = 17; sport 69, 3283; }"), (vec![], "proto = 17; }")]
+    {
+        let mut gateway = TestGateway::start_gateway("blocklist.enforce = true");
+        set_max_probed_port(&mut gateway, u16::MAX);
+        let findings = Findings {
+            sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
+            activity: Activity { reflection_ports: named_ports, ..Activity::default() },
+            ..Findings::default()
+        };
+        let fetch_routes = || gateway.fetch_text("/v1/blocklist?format=flowspec");
+        for _ in 0..10 {
+            gateway.detect_in_records(&[&[create_ordinary_record()]]);
+            gateway.publish_sources(Vec::new());
+        }
+        let flood = Vec::from_iter((0..100).map(|octet| FlowRecord {
+            src_addr: [11, octet, 2, 1].into(),
+            dst_port: Some(31_000),
+            src_port: Some(3283),
+            packets: Some(200),
+            bytes: Some(200 * 1000),
+            ..create_flood_record([1, 1], 1)
+        }));
+        for (records, failed_count) in [(&flood[..], 0), (&[], 30)] {
+            (0..failed_count).for_each(|_| _ = gateway.fail_epoch());
+            let report = gateway.detect_in_records(&[records]);
+            assert_eq!(report.activity.reflection_ports.contains(&3283), !records.is_empty());
+            gateway.publish_findings(&findings);
+            assert_contains(&fetch_routes(), expected);
+        }
+        gateway.append_failed_epochs(70);
+        gateway.publish_findings(&findings);
+        assert!(!fetch_routes().contains("3283"));
+    }
+}
+
+/// The entry reflects from port 3283, which neither this member nor enough others report, and another
+/// flood from port 69.
 #[test]
 #[should_panic(expected = "port 3283 is not limited")]
 fn udp_reflector_with_a_rarely_reported_port_stays_limited_beside_a_named_port() {

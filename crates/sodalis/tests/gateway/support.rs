@@ -32,6 +32,7 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 pub use crate::common::{TIMEOUT, wait_until};
 pub use crate::daemon::Daemon;
@@ -127,6 +128,8 @@ pub struct TestGateway {
     /// The newest epoch that this instance has been given with findings.
     published_epoch: AtomicU64,
     collector: Collector,
+    /// The API and the views.
+    tasks: Vec<JoinHandle<()>>,
     pub runtime: Runtime,
     directory: Arc<TempDir>,
     listener: std::net::TcpListener,
@@ -177,9 +180,30 @@ impl TestGateway {
         self.run_command("reload").unwrap()
     }
 
+    /// Unlike [`Self::reload_settings`], it does not read the token from the data directory.
+    #[track_caller]
+    pub fn reload_over_http(&self, settings: &str) {
+        self.write_settings(settings);
+        let config = ureq::post(format!("{}/v1/reload", self.url)).config().proxy(None);
+        let request = config.timeout_global(Some(TIMEOUT)).build();
+        request.header("X-Api-Key", &self.token).send_empty().unwrap();
+    }
+
     /// Runs the last step of a process that ends. The gateway's list must not change afterwards.
     pub fn prepare_exit(&self) -> anyhow::Result<()> {
         self.runtime.block_on(self.views.prepare_exit())
+    }
+
+    /// Ends the API and the views, and then prepares a restart or a stop, as a process does.
+    pub fn end_tasks(&mut self, is_restart: bool) {
+        for task in self.tasks.drain(..) {
+            task.abort();
+            self.runtime.block_on(task).unwrap_err();
+        }
+        match is_restart {
+            true => self.runtime.block_on(self.views.prepare_restart()).unwrap(),
+            false => self.prepare_exit().unwrap(),
+        }
     }
 
     pub fn wait_for_store(&self) {
@@ -237,7 +261,7 @@ impl TestGateway {
             stop_millis,
             listener.try_clone().unwrap(),
         );
-        let (gateway, views, intake, collector) = runtime.block_on(start);
+        let (gateway, views, intake, collector, tasks) = runtime.block_on(start);
         if groups == Groups::InStep {
             wait_until("the event log is open", || views.get_next_event_epoch());
         }
@@ -252,6 +276,7 @@ impl TestGateway {
             consortium,
             published_epoch: AtomicU64::new(0),
             collector,
+            tasks,
             runtime,
             directory,
             listener,
@@ -516,7 +541,7 @@ async fn start_tasks(
     groups: Groups,
     stop_millis: Option<u64>,
     listener: std::net::TcpListener,
-) -> (Arc<Gateway>, Arc<MaterializedViews>, Intake, Collector) {
+) -> (Arc<Gateway>, Arc<MaterializedViews>, Intake, Collector, Vec<JoinHandle<()>>) {
     let (host, party) = (
         SystemHost::open_directory(&config.data_directory).unwrap(),
         Party::Member(config.member.clone()),
@@ -575,14 +600,13 @@ async fn start_tasks(
             .await
             .unwrap();
     let monitoring = create_monitoring_router(registry, || Ok(()));
-    tokio::spawn(serve_api(
-        TcpListener::from_std(listener).unwrap(),
-        views.clone(),
-        monitoring,
-        token,
-    ));
-    tokio::spawn(views.clone().run_tasks());
-    (gateway, views, intake, collector)
+    let api = serve_api(TcpListener::from_std(listener).unwrap(), views.clone(), monitoring, token);
+    let updates = views.clone().run_tasks();
+    let tasks = vec![
+        tokio::spawn(async { drop(api.await) }),
+        tokio::spawn(async { match updates.await {} }),
+    ];
+    (gateway, views, intake, collector, tasks)
 }
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {

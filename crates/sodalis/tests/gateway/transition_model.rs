@@ -1,247 +1,418 @@
-//! Real nftables, BIRD and firewall bouncer against a model of the results, through seeded reloads,
-//! moves, restarts and exemptions, also during faults. `custom_bouncer.rs` models the other bouncer.
+//! Every output against a model of the results, through seeded changes of the settings and the
+//! allowlist, each with a reload, a restart, a stop or a crash, and during each fault.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::Path;
+use std::sync::Arc;
 
-use ipnet::IpNet;
-use nix::sched::{CloneFlags, unshare};
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use sodalis_gateway::blocklist::withdraw_entries;
+use sodalis_protocol::Epoch;
+use tempfile::TempDir;
 
-use crate::bouncers::start_bouncer;
-use crate::enforcement::start_bird;
+use crate::consumers::{Consumer, Consumers, Expectation, OutputLayout};
+use crate::faulty_disk::{DiskFault, FaultyDisk, isolate_mounts};
 use crate::hanging_store::HANG_MARKER;
 use crate::namespace::Namespace;
-use crate::outputs::wait_for_file;
-use crate::requirements::{find_program, require_or_skip};
 use crate::support::*;
 
 /// Every result releases them.
 const PERMANENT_HOSTS: [&str; 2] = ["11.0.0.1", "2a00:1::"];
+/// The values of `max_script_entries` that every list exceeds, and that none does.
+const SCRIPT_LIMITS: [usize; 2] = [0, 100];
 
-/// What is broken during a transition.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    Enforcement,
+    Presence,
+    Expiry,
+    ScriptLimit,
+    ScriptPath,
+    ConfiguredAllowlist,
+    StoredAllowlist,
+}
+
+/// How the gateway gets its new settings.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Transition {
+    Reload,
+    Restart,
+    /// With `--withdraw`, as in the systemd unit.
+    Stop,
+    /// Without `--withdraw`.
+    Crash,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
-    FullOutputDisk,
-    /// The event store cannot be opened after a restart.
-    HungStore,
-    /// After a restart, the groups have a result that the gateway cannot download.
+    FullOutputDisks,
+    HungScriptDisk,
+    HungRouteDisk,
+    FullDataDisk,
+    /// No process could start on it, so a new one finds only its event store hanging.
+    HungDataDisk,
+    /// Results stop while time passes, and a new process cannot download those that it lacks.
     Partition,
 }
 
-/// A small file system, in a mount namespace of the calling thread and its descendants.
-struct OutputDisk(PathBuf);
+const CHANGES: [Change; 7] = [
+    Change::Enforcement,
+    Change::Presence,
+    Change::Expiry,
+    Change::ScriptLimit,
+    Change::ScriptPath,
+    Change::ConfiguredAllowlist,
+    Change::StoredAllowlist,
+];
+const TRANSITIONS: [Transition; 3] = [Transition::Reload, Transition::Restart, Transition::Stop];
+const FAULTS: [Fault; 6] = [
+    Fault::FullOutputDisks,
+    Fault::HungScriptDisk,
+    Fault::HungRouteDisk,
+    Fault::FullDataDisk,
+    Fault::HungDataDisk,
+    Fault::Partition,
+];
 
-impl OutputDisk {
-    fn mount_at(path: PathBuf) -> Self {
-        capture_output(Command::new("mount").args(["-t", "tmpfs", "-osize=4m", "none"]).arg(&path))
-            .unwrap();
-        Self(path)
-    }
-
-    fn fill_disk(&self) {
-        let mut file = File::create(self.0.join("filler")).unwrap();
-        std::io::copy(&mut std::io::repeat(0), &mut file).unwrap_err();
-    }
-
-    fn free_disk(&self) {
-        std::fs::remove_file(self.0.join("filler")).unwrap();
-    }
-}
-
-impl Drop for OutputDisk {
-    fn drop(&mut self) {
-        _ = capture_output(Command::new("umount").arg("-l").arg(&self.0));
-    }
-}
-
-/// Ends the hang of the event store also after a panic, because the gateway waits for its threads.
-struct StoreHang(PathBuf);
-
-impl Drop for StoreHang {
-    fn drop(&mut self) {
-        _ = std::fs::remove_file(&self.0);
-    }
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    change: Change,
+    transition: Transition,
+    fault: Option<Fault>,
+    max_script_entries: usize,
 }
 
 #[derive(Debug)]
-struct Settings {
+struct Model {
     is_enforced: bool,
-    /// Every tenth epoch has a result.
+    has_outputs: bool,
+    /// The expiry, in units of ten epochs.
     expiry_result_count: usize,
-    max_script_entries: usize,
-    script_name: String,
+    layout: OutputLayout,
+    configured_allowlist: BTreeSet<String>,
+    stored_allowlist: BTreeSet<String>,
+    /// The hosts of every tenth epoch.
+    results: Vec<Vec<String>>,
 }
 
-impl Settings {
-    fn format_text(&self, gateway: &TestGateway, namespace: &Namespace) -> String {
-        let Self { is_enforced, expiry_result_count, max_script_entries, script_name } = self;
-        let (directory, nft) =
-            (gateway.get_path(""), format!("nsenter --net={} nft", namespace.get_path()));
-        let directory = directory.display();
+struct Scenario<'a> {
+    model: Model,
+    random: StdRng,
+    /// The epoch at which the time is.
+    epoch: Epoch,
+    consumers: Consumers<'a>,
+    /// For the nftables script, the other outputs, and the data directory.
+    disks: [FaultyDisk; 3],
+}
+
+impl Model {
+    fn format_settings(&self) -> String {
+        let Self { is_enforced, expiry_result_count, .. } = self;
+        let outputs = if self.has_outputs { &self.layout.format_outputs() } else { "" };
+        let allowlist =
+            Vec::from_iter(self.configured_allowlist.iter().map(|it| format_prefix(it)));
         format!(
-            "blocklist = {{ enforce = {is_enforced}, expiry_seconds = {expiry_result_count}00, outputs = [
-                {{ format = 'bird', path = 'outputs/routes', command = ['birdc', '-s', '{directory}/1.ctl', 'configure'] }},
-                {{ format = 'nftables', path = 'outputs/{script_name}', max_script_entries = {max_script_entries}, command = [
-                    'sh', '-c', 'cd {directory} && {nft} -f outputs/{script_name} && {nft} list table inet sodalis > ruleset && cat ruleset >> rulesets'] }},
-            ] }}"
+            "detection.allowlist = {allowlist:?}\nblocklist = {{ enforce = {is_enforced}, \
+             expiry_seconds = {expiry_result_count}00, outputs = [{outputs}] }}"
         )
     }
+
+    fn get_expectation(&self) -> Expectation {
+        let window = self.results.iter().rev().take(self.expiry_result_count);
+        let hosts = BTreeSet::from_iter(window.flatten().cloned());
+        let hosts = &(&hosts - &self.configured_allowlist) - &self.stored_allowlist;
+        Expectation { hosts, is_enforced: self.is_enforced, has_outputs: self.has_outputs }
+    }
 }
 
-/// Returns the first address of each of the test's hosts that occurs in `text`.
-fn list_hosts(text: &str) -> BTreeSet<String> {
-    let words = text.split([' ', '\t', '\n', ',', '/']);
-    words.filter(|it| it.starts_with("11.") || it.starts_with("2a00:")).map(str::to_owned).collect()
+fn format_prefix(host: &str) -> String {
+    format!("{host}/{}", if host.contains(':') { 64 } else { 32 })
 }
 
-/// Returns the hosts in the sets that a rule uses.
-fn list_matched_hosts(ruleset: &str) -> BTreeSet<String> {
-    let is_used = |set: &&str| ruleset.contains(&format!("@{} ", set.split(' ').next().unwrap()));
-    ruleset.split("\tset ").skip(1).filter(is_used).flat_map(list_hosts).collect()
+fn list_varying_hosts() -> Vec<String> {
+    (1..8).flat_map(|index| [format!("11.0.{index}.1"), format!("2a00:1:{index}::")]).collect()
 }
 
-/// With `has_faults`, each transition meets a [`Fault`], and the firewall bouncer runs too.
-fn check_transitions(namespace: &Namespace, seed: u64, has_faults: bool) {
-    let hosts = (1..8).flat_map(|index| [format!("11.0.{index}.1"), format!("2a00:1:{index}::")]);
-    let (hosts, mut random) = (Vec::from_iter(hosts), StdRng::seed_from_u64(seed));
-    let mut settings = Settings {
-        is_enforced: true,
-        expiry_result_count: 6,
-        max_script_entries: 100,
-        script_name: "script".into(),
-    };
-    let mut gateway = TestGateway::start_gateway("");
-    std::fs::create_dir(gateway.get_path("outputs")).unwrap();
-    let disk = has_faults.then(|| OutputDisk::mount_at(gateway.get_path("outputs")));
-    gateway.publish_sources(PERMANENT_HOSTS.map(create_scanner).into());
-    gateway.reload_settings(&settings.format_text(&gateway, namespace));
-    wait_for_file(&gateway, "outputs/routes", |text| !text.is_empty());
-    let prelude = format!(
-        "include {:?}; flow4 table sodalis_flow4; flow6 table sodalis_flow6;",
-        gateway.get_path("outputs/routes")
-    );
-    let _bird = start_bird(namespace, &gateway.get_path(""), 1, &prelude);
-    let list_routes = |gateway: &TestGateway| {
-        let mut command = Command::new("birdc");
-        command.arg("-s").arg(gateway.get_path("1.ctl")).arg("show route table all");
-        capture_output(&mut command).ok().map(|text| list_hosts(&text))
-    };
-    wait_until("BIRD has started", || list_routes(&gateway));
-    wait_for_file(&gateway, "rulesets", |text| text.contains(PERMANENT_HOSTS[0]));
-    let (mut results, mut allowlist) = (Vec::<Vec<String>>::new(), BTreeSet::new());
-    let _bouncer = has_faults.then(|| start_bouncer(&gateway));
-    let faults = [Fault::FullOutputDisk, Fault::HungStore, Fault::Partition];
-    for step in 0..if has_faults { 12 } else { 30 } {
-        let released =
-            hosts.choose_multiple(&mut random, 2).cloned().chain(PERMANENT_HOSTS.map(String::from));
-        let released = results.push_mut(released.collect());
+impl Scenario<'_> {
+    fn publish_result(&mut self, gateway: &TestGateway) {
+        let hosts = list_varying_hosts();
+        let released = hosts.choose_multiple(&mut self.random, 2).cloned();
+        let released = Vec::from_iter(released.chain(PERMANENT_HOSTS.map(String::from)));
         gateway.append_failed_epochs(9);
-        let epoch =
-            gateway.publish_sources(released.iter().map(|host| create_scanner(host)).collect());
-        match random.random_range(0..5) {
-            0 => settings.is_enforced ^= true,
-            1 => settings.expiry_result_count = random.random_range(3..9),
-            2 => settings.max_script_entries = *[0, 8, 100].choose(&mut random).unwrap(),
-            3 => settings.script_name = format!("script{step}"),
-            _ => {
-                let host = hosts.choose(&mut random).unwrap().clone();
-                let prefix = IpNet::from(host.parse::<std::net::IpAddr>().unwrap());
-                gateway.run_command(&format!("allowlist add {prefix} --reason test")).unwrap();
-                allowlist.insert(host);
+        self.epoch =
+            gateway.publish_sources(released.iter().map(|it| create_scanner(it)).collect());
+        self.model.results.push(released);
+    }
+
+    fn apply_change(&mut self, gateway: &TestGateway, change: Change) {
+        let model = &mut self.model;
+        let host = list_varying_hosts().choose(&mut self.random).unwrap().clone();
+        match change {
+            Change::Enforcement => model.is_enforced ^= true,
+            Change::Presence => model.has_outputs ^= true,
+            Change::Expiry => model.expiry_result_count = self.random.random_range(3..9),
+            Change::ScriptLimit => {
+                let limits =
+                    [0, 8, 100].into_iter().filter(|&it| it != model.layout.max_script_entries);
+                model.layout.max_script_entries =
+                    *Vec::from_iter(limits).choose(&mut self.random).unwrap();
+            }
+            Change::ScriptPath => model.layout.script_name = format!("script{}", self.epoch),
+            Change::ConfiguredAllowlist => model.configured_allowlist = [host].into(),
+            Change::StoredAllowlist => {
+                let mut commands = vec![format!("add {} --reason test", format_prefix(&host))];
+                let previous = std::mem::replace(&mut model.stored_allowlist, [host].into());
+                let removed = previous.difference(&model.stored_allowlist);
+                commands.extend(removed.map(|host| format!("remove {}", format_prefix(host))));
+                for command in commands {
+                    gateway.run_command(&format!("allowlist {command}")).unwrap();
+                }
             }
         }
-        let text = settings.format_text(&gateway, namespace);
-        let is_restart = random.random_ratio(1, 3);
-        let fault = has_faults.then(|| faults[step % faults.len()]);
-        let window = results.iter().rev().take(settings.expiry_result_count);
-        let expected = &BTreeSet::from_iter(window.flatten().cloned()) - &allowlist;
-        let expected_bans = if settings.is_enforced { expected.clone() } else { BTreeSet::new() };
-        let description =
-            format!("step {step} with {fault:?} leads to {expected:?} under {settings:?}");
-        let has_expected_bans = || {
-            let rulesets =
-                ["ip", "ip6"].map(|it| namespace.run_command(&format!("nft list ruleset {it}")));
-            list_hosts(&rulesets.concat()) == expected_bans
-        };
-        let wait_for_model = |gateway: &TestGateway| {
-            wait_until(&description, || {
-                let ruleset = namespace.run_command("nft list table inet sodalis");
-                let is_loaded = list_matched_hosts(&ruleset) == expected
-                    && ruleset.contains(" drop") == settings.is_enforced
-                    && (!has_faults || has_expected_bans());
-                (is_loaded && list_routes(gateway)? == expected_bans).then_some(())
-            })
-        };
-        let apply_settings = |gateway: TestGateway| {
-            if is_restart {
-                return gateway.restart_gateway(&text);
-            }
-            gateway.reload_settings(&text);
-            gateway
-        };
-        match (fault, &disk) {
-            (Some(Fault::FullOutputDisk), Some(disk)) => {
-                disk.fill_disk();
-                gateway = apply_settings(gateway);
-                // Additions need space, but removals do not.
-                wait_until(&description, || {
-                    list_routes(&gateway)?.is_subset(&expected_bans).then_some(())
-                });
-                disk.free_disk();
-            }
-            (Some(Fault::HungStore), _) => {
-                let hang = StoreHang(gateway.get_path("data").join(HANG_MARKER));
-                let start_hang = |_: &Path| std::fs::write(&hang.0, "").unwrap();
-                gateway = gateway.restart_after_change(&text, Groups::Ahead(epoch + 1), start_hang);
-                wait_until(&description, || {
-                    (list_routes(&gateway)? == expected_bans).then_some(())
-                });
-            }
-            // A dry run would empty the sets while the list is unknown.
-            (Some(Fault::Partition), _) if settings.is_enforced => {
-                gateway = gateway.restart_after_change(&text, Groups::Ahead(epoch + 2), |_| {});
-                assert_eq!(gateway.fetch_response("/v1/decisions/stream").0, 503);
-                gateway = gateway.restart_gateway(&text);
-            }
-            _ => gateway = apply_settings(gateway),
+    }
+
+    /// Returns the disks' faults that last until they are dropped.
+    fn start_fault(&self, fault: Option<Fault>) -> Vec<DiskFault> {
+        let [scripts, routes, data] = &self.disks;
+        match fault {
+            Some(Fault::FullOutputDisks) => vec![scripts.fill_disk(), routes.fill_disk()],
+            Some(Fault::HungScriptDisk) => vec![scripts.hang_disk()],
+            Some(Fault::HungRouteDisk) => vec![routes.hang_disk()],
+            Some(Fault::FullDataDisk) => vec![data.fill_disk()],
+            Some(Fault::HungDataDisk) => vec![data.hang_disk()],
+            Some(Fault::Partition) | None => Vec::new(),
         }
-        wait_for_model(&gateway);
     }
-    let rulesets = gateway.read_file("rulesets");
-    for ruleset in rulesets.split_inclusive("\n}\n").filter(|it| it.ends_with("\n}\n")) {
-        let hosts = list_matched_hosts(ruleset);
-        assert!(PERMANENT_HOSTS.iter().all(|&host| hosts.contains(host)), "{ruleset}");
+
+    /// Ends the process of `gateway`, and starts one with the model's settings. The test cannot end a
+    /// process whose threads hang, so a hang starts between the two.
+    fn restart_gateway(
+        &self,
+        mut gateway: TestGateway,
+        Step { transition, fault, .. }: Step,
+        disk_faults: &mut Vec<DiskFault>,
+    ) -> TestGateway {
+        let settings = self.model.format_settings();
+        gateway.wait_for_store();
+        gateway.write_settings(&settings);
+        if transition != Transition::Crash {
+            gateway.end_tasks(transition == Transition::Restart);
+        }
+        if transition == Transition::Stop {
+            gateway.runtime.block_on(withdraw_entries(&gateway.get_path("gateway.toml"))).unwrap();
+            self.consumers.wait_for_empty_routes();
+        }
+        // Unlike `InStep`, it does not wait for the event store.
+        let groups = fault.map_or(Groups::InStep, |_| Groups::Ahead(self.epoch + 1));
+        gateway.restart_after_change(&settings, groups, |data_directory: &Path| {
+            if fault == Some(Fault::HungDataDisk) {
+                std::fs::write(data_directory.join(HANG_MARKER), "").unwrap();
+                disk_faults.push(DiskFault::File(data_directory.join(HANG_MARKER)));
+            } else if disk_faults.is_empty() {
+                *disk_faults = self.start_fault(fault);
+            }
+        })
+    }
+
+    /// Checks the consumers while `step`'s fault lasts.
+    fn check_during_fault(&self, gateway: &TestGateway, step: Step, description: &str) {
+        let expectation = self.model.get_expectation();
+        let is_affected = |consumer: Consumer| match step.fault {
+            Some(Fault::FullOutputDisks) => !consumer.is_bouncer(),
+            Some(Fault::HungScriptDisk) => consumer == Consumer::Nftables,
+            Some(Fault::HungRouteDisk) => !consumer.is_bouncer() && consumer != Consumer::Nftables,
+            // The event store has the bans that an earlier process has sent.
+            Some(Fault::HungDataDisk) => {
+                consumer.is_bouncer() && step.transition != Transition::Reload
+            }
+            _ => false,
+        };
+        if step.fault == Some(Fault::Partition) && step.transition != Transition::Reload {
+            // The list is unknown, so the consumers keep their entries, unless they must drop nothing.
+            match expectation.is_enforced {
+                true => assert_eq!(gateway.fetch_response("/v1/decisions/stream").0, 503),
+                false => self.consumers.wait_for_subset(&Consumer::ALL, &expectation, description),
+            }
+            return;
+        }
+        let (affected, healthy): (Vec<_>, Vec<_>) =
+            Consumer::ALL.into_iter().partition(|&it| is_affected(it));
+        self.consumers.wait_for_equality(&healthy, &expectation, description);
+        if step.fault == Some(Fault::FullOutputDisks) {
+            // Additions need space, but removals do not.
+            self.consumers.wait_for_subset(&affected, &expectation, description);
+        }
+    }
+
+    fn run_step(&mut self, gateway: TestGateway, step: Step) -> TestGateway {
+        let Step { change, transition, fault, max_script_entries } = step;
+        let previous = self.model.get_expectation();
+        self.consumers.forget_snapshots();
+        if std::mem::replace(&mut self.model.layout.max_script_entries, max_script_entries)
+            != max_script_entries
+        {
+            gateway.reload_settings(&self.model.format_settings());
+            self.consumers.wait_for_equality(
+                &Consumer::ALL,
+                &previous,
+                &format!("before {step:?}"),
+            );
+        }
+        // It is declared first, so that a panic ends the faults before it waits for the gateway.
+        let mut gateway = gateway;
+        let mut disk_faults = Vec::new();
+        let is_data_fault = matches!(fault, Some(Fault::FullDataDisk | Fault::HungDataDisk));
+        let is_early = transition == Transition::Reload
+            || matches!(fault, Some(Fault::FullOutputDisks | Fault::FullDataDisk));
+        // The test's results and the stored allowlist need the data disk.
+        if is_early && !is_data_fault {
+            disk_faults = self.start_fault(fault);
+        }
+        self.publish_result(&gateway);
+        self.apply_change(&gateway, change);
+        if is_early && is_data_fault {
+            gateway.wait_for_store();
+            disk_faults = self.start_fault(fault);
+        }
+        if fault == Some(Fault::Partition) {
+            self.epoch = self.epoch + 10;
+            self.model.results.push(Vec::new());
+            gateway.set_time(self.epoch, 1);
+        }
+        match transition {
+            Transition::Reload => gateway.reload_over_http(&self.model.format_settings()),
+            _ => gateway = self.restart_gateway(gateway, step, &mut disk_faults),
+        }
+        let expectation = self.model.get_expectation();
+        let description = format!("{step:?} in epoch {} leads to {expectation:?}", self.epoch);
+        println!("{description}");
+        self.check_during_fault(&gateway, step, &description);
+        drop(disk_faults);
+        if fault == Some(Fault::Partition) {
+            gateway.append_failed_epochs(10);
+        }
+        self.consumers.wait_for_equality(&Consumer::ALL, &expectation, &description);
+        let is_always =
+            |get_flag: fn(&Expectation) -> bool| get_flag(&previous) && get_flag(&expectation);
+        // A dry run also empties the sets while the list is unknown.
+        let is_enforced = is_always(|it| it.is_enforced);
+        if is_always(|it| it.has_outputs) && (is_enforced || fault != Some(Fault::Partition)) {
+            let includes_routes = is_enforced && transition != Transition::Stop;
+            self.consumers.check_snapshots(&PERMANENT_HOSTS, includes_routes, &description);
+        }
+        gateway
     }
 }
 
-fn create_namespace() -> Option<Namespace> {
-    find_program("bird").and(find_program("nft")).and(find_program("nsenter"))?;
-    Namespace::create_isolated()
-}
-
-#[test]
-fn nftables_and_bird_equal_the_model_and_never_lose_a_listed_source() {
-    for seed in 0..2 {
-        let Some(namespace) = create_namespace() else { return };
-        check_transitions(&namespace, seed, false);
-    }
-}
-
-#[test]
-fn nftables_bird_and_bouncer_equal_the_model_after_transitions_during_faults() {
-    let programs = find_program("crowdsec-firewall-bouncer").and(find_program("mount"));
-    let Some(namespace) = programs.and_then(|_| create_namespace()) else { return };
+/// A step that disables or removes the outputs is followed by an equal one that reverses it.
+fn check_steps(seed: u64, steps: Vec<Step>) {
+    let Some(namespace) = Consumers::find_programs().and_then(|()| Namespace::create_isolated())
+    else {
+        return;
+    };
     namespace.run_inside(|| {
-        let isolation = unshare(CloneFlags::CLONE_NEWNS).ok().and_then(|()| {
-            capture_output(Command::new("mount").args(["--make-rprivate", "/"])).ok()
+        let Some(()) = isolate_mounts() else { return };
+        let directory = Arc::new(TempDir::new().unwrap());
+        let disks =
+            ["scripts", "routes", "data"].map(|it| FaultyDisk::mount_at(directory.path().join(it)));
+        let layout = OutputLayout::new(directory.path());
+        let model = Model {
+            is_enforced: true,
+            has_outputs: true,
+            expiry_result_count: 6,
+            layout,
+            configured_allowlist: BTreeSet::new(),
+            stored_allowlist: BTreeSet::new(),
+            results: vec![PERMANENT_HOSTS.map(String::from).into()],
+        };
+        let gateway = TestGateway::start_in(directory.clone(), &model.format_settings());
+        let epoch = gateway.publish_sources(PERMANENT_HOSTS.map(create_scanner).into());
+        let consumers = Consumers::start_programs(&namespace, &gateway);
+        consumers.wait_for_equality(&Consumer::ALL, &model.get_expectation(), "the start");
+        let random = StdRng::seed_from_u64(seed);
+        let mut scenario = Scenario { model, random, epoch, consumers, disks };
+        let steps = steps.into_iter().flat_map(|step| {
+            let is_reversed = matches!(step.change, Change::Enforcement | Change::Presence);
+            std::iter::repeat_n(step, 1 + usize::from(is_reversed))
         });
-        if require_or_skip(isolation, "mount namespaces").is_some() {
-            check_transitions(&namespace, 0, true);
-        }
+        steps.fold(gateway, |gateway, step| scenario.run_step(gateway, step));
     });
+}
+
+/// Checks every change during every fault.
+fn check_combinations(seed: u64, transition: Transition, max_script_entries: usize) {
+    let create_steps = |fault| {
+        CHANGES.map(|change| Step { change, transition, fault: Some(fault), max_script_entries })
+    };
+    let mut steps = FAULTS.map(create_steps).concat();
+    steps.shuffle(&mut StdRng::seed_from_u64(seed));
+    check_steps(seed, steps);
+}
+
+#[test]
+fn consumers_equal_the_model_and_never_lose_a_listed_source() {
+    for seed in 0..2 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let create_step = |_| {
+            let change = *CHANGES.choose(&mut random).unwrap();
+            let transitions =
+                [Transition::Reload, Transition::Restart, Transition::Stop, Transition::Crash];
+            // Only `--withdraw` finds the outputs that a crashed process has had.
+            let transitions = &transitions[..if change == Change::Presence { 3 } else { 4 }];
+            let transition = *transitions.choose(&mut random).unwrap();
+            let max_script_entries = *SCRIPT_LIMITS.choose(&mut random).unwrap();
+            Step { change, transition, fault: None, max_script_entries }
+        };
+        check_steps(seed, (0..30).map(create_step).collect());
+    }
+}
+
+/// It has each fault with a reload and with a new process. The extended suite has all combinations.
+#[test]
+fn consumers_equal_the_model_after_transitions_during_faults() {
+    let create_step = |index: usize| Step {
+        change: CHANGES[index % CHANGES.len()],
+        transition: if index < FAULTS.len() { TRANSITIONS[0] } else { TRANSITIONS[1 + index % 2] },
+        fault: Some(FAULTS[index % FAULTS.len()]),
+        max_script_entries: SCRIPT_LIMITS[index / 2 % 2],
+    };
+    check_steps(0, (0..2 * FAULTS.len()).map(create_step).collect());
+}
+
+#[test]
+#[ignore = "extended: takes minutes"]
+fn reload_with_differences_survives_every_change_and_fault() {
+    check_combinations(1, Transition::Reload, SCRIPT_LIMITS[0]);
+}
+
+#[test]
+#[ignore = "extended: takes minutes"]
+fn reload_with_complete_scripts_survives_every_change_and_fault() {
+    check_combinations(2, Transition::Reload, SCRIPT_LIMITS[1]);
+}
+
+#[test]
+#[ignore = "extended: takes minutes"]
+fn restart_with_differences_survives_every_change_and_fault() {
+    check_combinations(3, Transition::Restart, SCRIPT_LIMITS[0]);
+}
+
+#[test]
+#[ignore = "extended: takes minutes"]
+fn restart_with_complete_scripts_survives_every_change_and_fault() {
+    check_combinations(4, Transition::Restart, SCRIPT_LIMITS[1]);
+}
+
+#[test]
+#[ignore = "extended: takes minutes"]
+fn stop_with_differences_survives_every_change_and_fault() {
+    check_combinations(5, Transition::Stop, SCRIPT_LIMITS[0]);
+}
+
+#[test]
+#[ignore = "extended: takes minutes"]
+fn stop_with_complete_scripts_survives_every_change_and_fault() {
+    check_combinations(6, Transition::Stop, SCRIPT_LIMITS[1]);
 }

@@ -1,5 +1,6 @@
 //! The state of the outputs after a stop, a restart, or a reload that moves or disables them.
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -7,24 +8,25 @@ use tempfile::TempDir;
 use crate::outputs::wait_for_file;
 use crate::requirements::require_or_skip;
 use crate::support::*;
+use crate::unit_commands::run_unit_commands;
 
 #[test]
 fn withdrawal_survives_a_typo_anywhere_and_reports_one_that_may_hide_an_output() {
     let valid = "member = 'm01'\nretention = '1d'\n[blocklist]\nenforce = true\n[[blocklist.outputs]]\n\
                  format = 'bird'\npath = 'list'\ncommand = ['touch', 'LOADED']\npolicy.max_entries = 5\n";
-    for (original, typo, is_reported) in [
-        ("enforce", "enfroce", false),
-        ("member", "membre", false),
-        ("true", "'yes'", false),
-        ("blocklist.outputs", "blocklist.output", false),
-        ("max_entries", "max_entires", true),
-        ("'1d'", "1d", true),
-        ("'1d'", "'1d", true),
-        ("enforce =", "enforce", true),
-        ("[blocklist]", "[blocklist", true),
-        ("outputs]]", "outputs]", true),
-        ("'1d'", "['1d',", true),
-        ("enforce = true", "enforce = true\nenforce = false", true),
+    for (original, typo, expected_cause) in [
+        ("enforce", "enfroce", None),
+        ("member", "membre", None),
+        ("true", "'yes'", None),
+        ("blocklist.outputs", "blocklist.output", None),
+        ("max_entries", "max_entires", Some("unknown field `max_entires`")),
+        ("'1d'", "1d", Some("line 2,")),
+        ("'1d'", "'1d", Some("line 2,")),
+        ("enforce =", "enforce", Some("line 4,")),
+        ("[blocklist]", "[blocklist", Some("line 3,")),
+        ("outputs]]", "outputs]", Some("line 5,")),
+        ("'1d'", "['1d',", Some("line 4,")),
+        ("enforce = true", "enforce = true\nenforce = false", Some("line 5,")),
     ] {
         let directory = TempDir::new().unwrap();
         let [config_path, output_path, loaded_path] =
@@ -35,7 +37,10 @@ fn withdrawal_survives_a_typo_anywhere_and_reports_one_that_may_hide_an_output()
         let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
         let result =
             capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(config_path));
-        assert_eq!(result.is_err(), is_reported, "typo={typo}: {result:?}");
+        match expected_cause {
+            Some(cause) => assert_contains(&result.expect_err(typo), cause),
+            None => drop(result.expect(typo)),
+        }
         assert!(!std::fs::read_to_string(output_path).unwrap().contains("11.0.0.1"), "typo={typo}");
         assert!(loaded_path.exists(), "typo={typo}");
     }
@@ -130,14 +135,14 @@ fn exit_empties_the_outputs_that_no_other_process_will_know() {
 
 #[test]
 fn withdrawal_after_a_crash_survives_a_typo_in_any_key_or_value_of_an_output() {
-    for (original, typo) in [
-        ("path", "paht"),
-        ("format", "fromat"),
-        ("command", "comand"),
-        ("'routes'", "'rotues'"),
-        ("'bird'", "'brid'"),
-        ("'cp'", "'pc'"),
-        ("blocklist.", "# blocklist."),
+    for (original, typo, expected_cause) in [
+        ("path", "paht", Some("`paht`")),
+        ("format", "fromat", Some("`fromat`")),
+        ("command", "comand", Some("`comand`")),
+        ("'routes'", "'rotues'", None),
+        ("'bird'", "'brid'", Some("`brid`")),
+        ("'cp'", "'pc'", Some("cannot run pc")),
+        ("blocklist.", "# blocklist.", None),
     ] {
         let gateway = TestGateway::start_gateway("");
         let [path, loaded] = ["routes", "loaded"].map(|name| gateway.get_path(name));
@@ -155,6 +160,66 @@ fn withdrawal_after_a_crash_survives_a_typo_in_any_key_or_value_of_an_output() {
         gateway.write_settings(&settings.replacen(original, typo, 1));
         let result = gateway.run_command("gateway --withdraw");
         assert!(!gateway.read_file("loaded").contains("11.0.0.1"), "typo={typo}: {result:?}");
+        match expected_cause {
+            Some(cause) => assert_contains(&result.expect_err(typo), cause),
+            None => drop(result.expect(typo)),
+        }
+    }
+}
+
+#[test]
+fn withdrawal_fails_for_a_missing_directory_only_if_the_file_still_has_that_output() {
+    const KEPT: &str = "[[blocklist.outputs]]\nformat = 'bird'\npath = 'routes'\n";
+    let gateway = TestGateway::start_gateway("");
+    let [directory, loaded] = ["removed", "loaded"].map(|name| gateway.get_path(name));
+    std::fs::create_dir(&directory).unwrap();
+    let settings = format!(
+        "{KEPT}[[blocklist.outputs]]\nformat = 'flowspec'\npath = 'removed/rules'\n\
+         command = ['sh', '-c', 'touch {} && test -d {}']",
+        loaded.display(),
+        directory.display()
+    );
+    gateway.publish_sources(create_scanners(1));
+    gateway.reload_settings(&settings);
+    for name in ["routes", "removed/rules"] {
+        wait_for_file(&gateway, name, |text| text.contains("11.0.0.1"));
+    }
+    wait_for_file(&gateway, "data/outputs-v1.json", |text| text.contains("removed"));
+    gateway.restart_after_change("", Groups::InStep, |data_directory| {
+        let config_path = data_directory.with_file_name("gateway.toml");
+        let withdraw_outputs = || {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
+            capture_output(command.args(["gateway", "--withdraw", "--config"]).arg(&config_path))
+        };
+        std::fs::remove_dir_all(&directory).unwrap();
+        assert_contains(&withdraw_outputs().unwrap_err(), "removed/rules");
+        _ = std::fs::remove_file(&loaded);
+        std::fs::write(&config_path, format!("{BASE_CONFIG}{KEPT}")).unwrap();
+        withdraw_outputs().unwrap();
+        assert!(loaded.exists() && !data_directory.join("outputs-v1.json").exists());
+    });
+}
+
+#[test]
+fn unit_withdraws_the_routes_if_a_stop_has_cancelled_the_restart() {
+    let [directory, runtime_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+    let [routes, program] = ["routes", "systemctl"].map(|name| directory.path().join(name));
+    let config = format!("blocklist.outputs = [{{ format = 'bird', path = {routes:?} }}]");
+    let directories = [directory.path(), runtime_directory.path()];
+    directories.iter().for_each(|it| std::fs::write(it.join("gateway.toml"), &config).unwrap());
+    let search_path = format!("{}:{}", directory.path().display(), std::env::var("PATH").unwrap());
+    for (script, is_withdrawn) in [
+        ("test \"$1\" = list-jobs && echo \"812 $2 restart running\"", false),
+        ("echo Failed to connect to bus >&2; exit 1", false),
+        ("test \"$1\" = list-jobs && echo \"815 $2 stop running\"", true),
+    ] {
+        std::fs::write(&program, format!("#!/bin/sh\n{script}")).unwrap();
+        std::fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
+        std::fs::write(&routes, "route 11.0.0.1/32 blackhole;").unwrap();
+        let environment = [("EXIT_STATUS", "75"), ("PATH", &search_path)];
+        assert!(run_unit_commands("ExecStopPost", directories, &environment));
+        let has_route = std::fs::read_to_string(&routes).unwrap().contains("11.0.0.1");
+        assert_eq!(has_route, !is_withdrawn, "script={script}");
     }
 }
 

@@ -51,8 +51,9 @@ impl Element {
 pub enum Operation {
     /// Replaces an element, and fails if the kernel lacks it. This detects a flushed set.
     Verify,
-    Remove,
+    /// It precedes the removals, so that a source that moves to another set always has a rule.
     Add,
+    Remove,
     /// Replaces an element, which the kernel may have expired.
     Renew,
     /// The kernel's timeout can end later than the entry. Before Linux 6.12, adding the element
@@ -73,8 +74,12 @@ pub struct Change {
 pub struct LoadedSets(Vec<(SetId, Vec<Element>)>);
 
 impl LoadedSets {
-    pub fn list_non_empty(&self) -> impl Iterator<Item = SetId> {
-        self.0.iter().filter(|(_, elements)| !elements.is_empty()).map(|&(set_id, _)| set_id)
+    /// Returns the sets that have elements until or after the `pending` changes.
+    pub fn list_non_empty(&self, pending: &VecDeque<Change>) -> impl Iterator<Item = SetId> {
+        let has_changes = |set_id| pending.iter().any(|change| change.set_id == set_id);
+        let sets =
+            self.0.iter().filter(move |(id, elements)| !elements.is_empty() || has_changes(*id));
+        sets.map(|&(set_id, _)| set_id)
     }
 
     /// Returns the changes that load `entries`, and takes them for applied.

@@ -159,7 +159,7 @@ impl NftablesDifferences {
 
     fn write_rules(&self, output: &mut impl Write, context: FormatContext) -> io::Result<()> {
         writeln!(output, "flush chain {TABLE} prerouting")?;
-        for set_id in self.sets.list_non_empty() {
+        for set_id in self.sets.list_non_empty(&self.pending_changes) {
             write!(output, "{}", set_id.format_declaration(self.generation))?;
             let lookup =
                 format!("{}@{}", set_id.format_mask(), set_id.format_name(self.generation));

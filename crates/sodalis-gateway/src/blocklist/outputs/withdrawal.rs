@@ -47,6 +47,9 @@ pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
         recover_settings(&String::from_utf8_lossy(&bytes));
     let paths = settings.outputs.iter_mut().map(|output| &mut output.path);
     sodalis_host::resolve_paths(config_path, paths.chain(&mut data_directory));
+    let configured_paths = Vec::from_iter(
+        settings.outputs.iter().filter_map(|output| std::path::absolute(&output.path).ok()),
+    );
     let mut record_path = data_directory.map(|directory| directory.join(RECORD_FILE));
     if let Some(path) = record_path.clone() {
         match run_disk_job(RECORD_TIMEOUT, move || read_record(&path)).await {
@@ -58,12 +61,31 @@ pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
         }
     }
     settings.outputs.retain(|output| !output.format.has_expiries());
-    withdraw_outputs(&member, &settings).await?;
+    let withdrawals = settings.outputs.iter().map(async |output| {
+        let path = std::path::absolute(&output.path)?;
+        if configured_paths.contains(&path) || !is_directory_missing(path).await {
+            return withdraw_output(&member, &settings, output).await;
+        }
+        // The operator has removed both, so the command may no longer work.
+        if let Err(error) = run_command(&output.command).await {
+            tracing::warn!(
+                "the removed output {} may keep its entries: {error:#}",
+                output.path.display()
+            );
+        }
+        Ok(())
+    });
+    join_all(withdrawals).await.into_iter().collect::<anyhow::Result<()>>()?;
     if let Some(path) = record_path {
         // The paths of the recorded outputs may get other uses. If it stays, they are emptied again.
         let _ = run_disk_job(RECORD_TIMEOUT, move || std::fs::remove_file(path)).await;
     }
     validity.with_context(|| format!("an output of {} may keep its entries", config_path.display()))
+}
+
+async fn is_directory_missing(path: PathBuf) -> bool {
+    let exists = run_disk_job(RECORD_TIMEOUT, move || path.with_file_name("").try_exists());
+    matches!(exists.await, Ok(false))
 }
 
 /// A file keeps the recorded format, because its reader has loaded that.
@@ -183,18 +205,17 @@ pub fn create_unknown_list(settings: &BlocklistSettings) -> Blocklist {
 
 /// Withdraws all outputs concurrently, and returns the first error.
 async fn withdraw_outputs(member: &Name, settings: &BlocklistSettings) -> anyhow::Result<()> {
-    let withdrawals = settings.outputs.iter().map(|output| async move {
-        let result = withdraw_output(member.clone(), settings.clone(), output).await;
-        result.with_context(|| format!("cannot withdraw the entries in {}", output.path.display()))
-    });
+    let withdrawals =
+        settings.outputs.iter().map(|output| withdraw_output(member, settings, output));
     join_all(withdrawals).await.into_iter().collect()
 }
 
 async fn withdraw_output(
-    member: Name,
-    settings: BlocklistSettings,
+    member: &Name,
+    settings: &BlocklistSettings,
     output: &OutputSettings,
 ) -> anyhow::Result<()> {
+    let (member, settings) = (member.clone(), settings.clone());
     let OutputSettings { format, path, command, policy, .. } = output.clone();
     let write = move || {
         let context = FormatContext::new(&member, &settings, Timestamp::now());
@@ -203,8 +224,9 @@ async fn withdraw_output(
             write_removals(&path, format, &blocklist, context).map(drop).map_err(|_| error)
         })
     };
-    run_disk_job(UPDATE_TIMEOUT, write).await?;
-    run_command(&command).await
+    let describe_output = || format!("cannot withdraw the entries in {}", output.path.display());
+    run_disk_job(UPDATE_TIMEOUT, write).await.with_context(describe_output)?;
+    run_command(&command).await.with_context(describe_output)
 }
 
 #[cfg(test)]
