@@ -66,3 +66,6 @@ An independent model then read the rows above without a verdict, and every test 
 `list_beyond_the_netlink_buffer…` failed once because it read the output's file as soon as the kernel had the right list. By the code, a periodic update of the previous list can omit the expired entries first. The test now waits for the same script, and checks the kernel again. Only its author has checked that change.
 
 The starvation test's case of a two-hundredth of the cores, which 0.4.0 failed, passed with one build and failed with the next. The system was not fixed further, so that case is an expected failure again. No limit or seed changed.
+
+The two seeded tests in `transition_model.rs` had not failed, and were replaced by ones with the same checks for more consumers, transitions and faults. Their random sequences differ.
+The firewall bouncer's set may keep a ban that has timed out by the test's clock, because the kernel's clock does not follow its steps.

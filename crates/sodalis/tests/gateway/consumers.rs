@@ -1,7 +1,6 @@
 //! The real nftables, BIRD and both CrowdSec bouncers, and a file of every other format, as the
 //! consumers of one gateway. The calling thread must be in their network namespace.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -17,8 +16,8 @@ use crate::support::*;
 const BLACKHOLE_TABLES: &str = "table sodalis_blackhole4 table sodalis_blackhole6";
 const FLOWSPEC_TABLES: &str = "table sodalis_flow4 table sodalis_flow6";
 const BIRD_INTERRUPTION: &str = "Stopped due to reconfiguration";
-/// They get one line with the consumer's state after each command of nftables, and of BIRD.
-const SNAPSHOT_FILES: [&str; 2] = ["rulesets", "tables"];
+/// They get one file with the consumer's state after each command of nftables, and of BIRD.
+const SNAPSHOT_DIRECTORIES: [&str; 2] = ["rulesets", "tables"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Consumer {
@@ -34,6 +33,8 @@ pub enum Consumer {
 #[derive(Debug)]
 pub struct Expectation {
     pub hosts: BTreeSet<String>,
+    /// Bans that have timed out by the test's clock, which runs ahead of the kernel's.
+    pub lapsed_hosts: BTreeSet<String>,
     pub is_enforced: bool,
     /// The bouncers need none.
     pub has_outputs: bool,
@@ -50,8 +51,6 @@ pub struct OutputLayout {
 pub struct Consumers<'a> {
     namespace: &'a Namespace,
     directory: PathBuf,
-    /// The lengths of [`SNAPSHOT_FILES`] at the last [`Self::forget_snapshots`].
-    snapshot_offsets: Cell<[usize; 2]>,
     _daemons: [Daemon; 3],
 }
 
@@ -76,24 +75,26 @@ impl Consumer {
 
 impl OutputLayout {
     pub fn new(directory: &Path) -> Self {
+        SNAPSHOT_DIRECTORIES.iter().for_each(|it| std::fs::create_dir(directory.join(it)).unwrap());
         Self { directory: directory.into(), script_name: "script".into(), max_script_entries: 100 }
     }
 
     pub fn format_outputs(&self) -> String {
         let Self { directory, script_name, max_script_entries } = self;
-        let format_command = |load: &str, list: &str, snapshot_file: &str| {
+        let format_command = |load: &str, list: &str, snapshots: &str| {
             format!(
-                "['sh', '-c', 'set -f && cd {directory:?} && {load} && echo $({list}) >> {snapshot_file}']"
+                "['sh', '-c', 'cd {directory:?} && {load} && {list} > new$$ && mv new$$ {snapshots}']"
             )
         };
         let load = format!("nft -f scripts/{script_name}");
-        let command = format_command(&load, "nft list table inet sodalis", SNAPSHOT_FILES[0]);
+        let command = format_command(&load, "nft list table inet sodalis", SNAPSHOT_DIRECTORIES[0]);
         let mut outputs = format!(
             "{{ format = 'nftables', path = 'scripts/{script_name}', max_script_entries = {max_script_entries}, command = {command} }},"
         );
         for (format, tables) in [("bird", BLACKHOLE_TABLES), ("flowspec", FLOWSPEC_TABLES)] {
             let list = format!("birdc -s 1.ctl show route {tables}");
-            let command = format_command("birdc -s 1.ctl configure", &list, SNAPSHOT_FILES[1]);
+            let command =
+                format_command("birdc -s 1.ctl configure", &list, SNAPSHOT_DIRECTORIES[1]);
             outputs += &format!(
                 "{{ format = '{format}', path = 'routes/{format}', command = {command} }},"
             );
@@ -110,10 +111,7 @@ impl OutputLayout {
 /// Returns the first address of each of the test's hosts that occurs in `text`.
 fn list_hosts(text: &str) -> BTreeSet<String> {
     let words = text.split([' ', '\t', '\n', ',', '/', '"', '=', ';']);
-    words
-        .filter(|it| it.starts_with("11.0.") || it.starts_with("2a00:"))
-        .map(str::to_owned)
-        .collect()
+    words.filter(|it| it.starts_with("11.") || it.starts_with("2a00:")).map(str::to_owned).collect()
 }
 
 /// Returns the hosts in the sets that a rule uses.
@@ -156,11 +154,15 @@ impl<'a> Consumers<'a> {
         let directory = gateway.get_path("");
         let bird = start_bird(namespace, &directory, 1, &includes.concat());
         let _daemons = [bird, start_bouncer(gateway), start_custom_bouncer(gateway)];
-        Self { namespace, directory, snapshot_offsets: Cell::default(), _daemons }
+        Self { namespace, directory, _daemons }
     }
 
     /// Returns the hosts that `consumer` holds, and whether it acts on them, if it can say so.
-    fn read_state(&self, consumer: Consumer) -> Option<(BTreeSet<String>, Option<bool>)> {
+    fn read_state(
+        &self,
+        consumer: Consumer,
+        expectation: &Expectation,
+    ) -> Option<(BTreeSet<String>, Option<bool>)> {
         let list_ruleset =
             |family| self.namespace.run_command(&format!("nft list ruleset {family}"));
         Some(match consumer {
@@ -180,7 +182,8 @@ impl<'a> Consumers<'a> {
                 (list_hosts(&text), None)
             }
             Consumer::FirewallBouncer => {
-                (list_hosts(&["ip", "ip6"].map(list_ruleset).concat()), None)
+                let hosts = list_hosts(&["ip", "ip6"].map(list_ruleset).concat());
+                (&hosts - &expectation.lapsed_hosts, None)
             }
             Consumer::CustomBouncer => {
                 let files = self.directory.join("bans").read_dir().unwrap().flatten();
@@ -210,7 +213,7 @@ impl<'a> Consumers<'a> {
     ) {
         for &consumer in consumers {
             wait_until(&format!("{consumer:?} equals the model: {description}"), || {
-                let (hosts, is_enforced) = self.read_state(consumer)?;
+                let (hosts, is_enforced) = self.read_state(consumer, expectation)?;
                 let is_empty = !(expectation.has_outputs || consumer.is_bouncer())
                     || (is_enforced.is_none() && !expectation.is_enforced);
                 match is_empty {
@@ -235,7 +238,7 @@ impl<'a> Consumers<'a> {
         for &consumer in consumers.iter().filter(|it| !matches!(it, Consumer::File("json" | "csv")))
         {
             wait_until(&format!("{consumer:?} has no further host: {description}"), || {
-                let (hosts, is_enforced) = self.read_state(consumer)?;
+                let (hosts, is_enforced) = self.read_state(consumer, expectation)?;
                 let may_act =
                     expectation.is_enforced && (expectation.has_outputs || consumer.is_bouncer());
                 (hosts.is_empty()
@@ -247,33 +250,37 @@ impl<'a> Consumers<'a> {
     }
 
     pub fn wait_for_empty_routes(&self) {
-        let expectation =
-            Expectation { hosts: BTreeSet::new(), is_enforced: true, has_outputs: false };
+        let expectation = Expectation {
+            hosts: BTreeSet::new(),
+            lapsed_hosts: BTreeSet::new(),
+            is_enforced: true,
+            has_outputs: false,
+        };
         let consumers = [BLACKHOLE_TABLES, FLOWSPEC_TABLES].map(Consumer::Bird);
         self.wait_for_equality(&consumers, &expectation, "a stop withdraws the routes");
     }
 
-    fn read_snapshots(&self) -> [String; 2] {
-        SNAPSHOT_FILES
-            .map(|name| std::fs::read_to_string(self.directory.join(name)).unwrap_or_default())
+    fn list_snapshots(&self, directory_name: &str) -> impl Iterator<Item = PathBuf> {
+        self.directory.join(directory_name).read_dir().unwrap().map(|file| file.unwrap().path())
     }
 
     pub fn forget_snapshots(&self) {
-        self.snapshot_offsets
-            .set(self.read_snapshots().map(|it| it.rfind('\n').map_or(0, |index| index + 1)));
+        let paths = SNAPSHOT_DIRECTORIES.into_iter().flat_map(|name| self.list_snapshots(name));
+        paths.for_each(|path| std::fs::remove_file(path).unwrap());
     }
 
     /// Asserts that nftables, and with `includes_routes` BIRD, have had `hosts` after every command.
     pub fn check_snapshots(&self, hosts: &[&str], includes_routes: bool, description: &str) {
         let parsers: &[fn(&str) -> _] = &[list_matched_hosts, list_hosts];
-        let files = self.read_snapshots().into_iter().zip(self.snapshot_offsets.get());
-        for ((text, offset), parse) in files.zip(&parsers[..1 + usize::from(includes_routes)]) {
+        for (name, parse) in
+            SNAPSHOT_DIRECTORIES.iter().zip(&parsers[..1 + usize::from(includes_routes)])
+        {
+            let texts =
+                self.list_snapshots(name).map(|path| std::fs::read_to_string(path).unwrap());
             // The command of the other output can interrupt BIRD's answer.
-            let is_complete =
-                |line: &&str| line.ends_with('\n') && !line.contains(BIRD_INTERRUPTION);
-            for line in text[offset..].split_inclusive('\n').filter(is_complete) {
-                let held = parse(line);
-                assert!(hosts.iter().all(|&host| held.contains(host)), "{description}: {line}");
+            for text in texts.filter(|text| !text.contains(BIRD_INTERRUPTION)) {
+                let held = parse(&text);
+                assert!(hosts.iter().all(|&host| held.contains(host)), "{description}: {text}");
             }
         }
     }

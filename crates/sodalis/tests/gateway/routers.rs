@@ -10,7 +10,7 @@ use sodalis_sketch::{Activity, Findings, Vector};
 use tempfile::TempDir;
 
 use crate::enforcement::{BYSTANDER, Link, REFLECTOR, SCANNER, publish_attackers};
-use crate::flood_accuracy::{create_flood_record, create_ordinary_record};
+use crate::flood_accuracy::create_flood_record;
 use crate::namespace::Namespace;
 use crate::requirements::find_program;
 use crate::support::*;
@@ -185,23 +185,23 @@ fn udp_reflector_is_limited_on_the_port_from_which_it_floods_this_member() {
         [(vec![69], "proto = 17; sport 69, 3283; }"), (vec![], "proto = 17; }")]
     {
         let mut gateway = TestGateway::start_gateway("blocklist.enforce = true");
-        set_max_probed_port(&mut gateway, u16::MAX);
+        gateway.add_version(gateway.publish_sources(Vec::new()) + 1, |configuration| {
+            configuration.layout.max_probed_port = u16::MAX;
+            // The steps of the test's clock would prolong the warm-up of the baselines.
+            configuration.detection.flood_baseline_seconds = 0;
+        });
         let findings = Findings {
             sources: vec![create_flooder(REFLECTOR, &[Vector::UdpReflection])],
             activity: Activity { reflection_ports: named_ports, ..Activity::default() },
             ..Findings::default()
         };
         let fetch_routes = || gateway.fetch_text("/v1/blocklist?format=flowspec");
-        for _ in 0..10 {
-            gateway.detect_in_records(&[&[create_ordinary_record()]]);
-            gateway.publish_sources(Vec::new());
-        }
-        let flood = Vec::from_iter((0..100).map(|octet| FlowRecord {
-            src_addr: [11, octet, 2, 1].into(),
-            dst_port: Some(31_000),
+        let flood = Vec::from_iter((0..5000).map(|index| FlowRecord {
+            src_addr: [11, (index % 100) as u8, 2, 1].into(),
             src_port: Some(3283),
-            packets: Some(200),
-            bytes: Some(200 * 1000),
+            dst_port: Some(31_000 + index),
+            packets: Some(2),
+            bytes: Some(2 * 1400),
             ..create_flood_record([1, 1], 1)
         }));
         for (records, failed_count) in [(&flood[..], 0), (&[], 30)] {

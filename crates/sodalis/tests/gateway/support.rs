@@ -461,7 +461,11 @@ impl TestGateway {
             Some(findings) => self.publish_findings(findings),
             None => self.fail_epoch(),
         };
-        self.runtime.block_on(self.intake.close_epoch(epoch));
+        // The gateway would take an epoch that is not closed for a suspension.
+        let first_epoch = self.intake.get_status().epoch.map_or(epoch, |last| epoch.min(last + 1));
+        for epoch in (first_epoch.0..=epoch.0).map(Epoch) {
+            self.runtime.block_on(self.intake.close_epoch(epoch));
+        }
     }
 
     /// Waits until every receiver has its position in the event log.

@@ -95,6 +95,8 @@ struct Model {
     stored_allowlist: BTreeSet<String>,
     /// The hosts of every tenth epoch.
     results: Vec<Vec<String>>,
+    /// Those that time has removed from the list, and that have had no ban since.
+    lapsed_hosts: BTreeSet<String>,
 }
 
 struct Scenario<'a> {
@@ -123,7 +125,17 @@ impl Model {
         let window = self.results.iter().rev().take(self.expiry_result_count);
         let hosts = BTreeSet::from_iter(window.flatten().cloned());
         let hosts = &(&hosts - &self.configured_allowlist) - &self.stored_allowlist;
-        Expectation { hosts, is_enforced: self.is_enforced, has_outputs: self.has_outputs }
+        let Self { is_enforced, has_outputs, .. } = *self;
+        let lapsed_hosts =
+            if is_enforced { &self.lapsed_hosts - &hosts } else { self.lapsed_hosts.clone() };
+        Expectation { hosts, lapsed_hosts, is_enforced, has_outputs }
+    }
+
+    /// Lets ten epochs pass, the last of which releases `hosts`.
+    fn add_result(&mut self, hosts: Vec<String>) {
+        let previous_hosts = self.get_expectation().hosts;
+        self.results.push(hosts);
+        self.lapsed_hosts.extend(&previous_hosts - &self.get_expectation().hosts);
     }
 }
 
@@ -143,7 +155,7 @@ impl Scenario<'_> {
         gateway.append_failed_epochs(9);
         self.epoch =
             gateway.publish_sources(released.iter().map(|it| create_scanner(it)).collect());
-        self.model.results.push(released);
+        self.model.add_result(released);
     }
 
     fn apply_change(&mut self, gateway: &TestGateway, change: Change) {
@@ -278,7 +290,7 @@ impl Scenario<'_> {
         }
         if fault == Some(Fault::Partition) {
             self.epoch = self.epoch + 10;
-            self.model.results.push(Vec::new());
+            self.model.add_result(Vec::new());
             gateway.set_time(self.epoch, 1);
         }
         match transition {
@@ -296,9 +308,10 @@ impl Scenario<'_> {
         self.consumers.wait_for_equality(&Consumer::ALL, &expectation, &description);
         let is_always =
             |get_flag: fn(&Expectation) -> bool| get_flag(&previous) && get_flag(&expectation);
-        // A dry run also empties the sets while the list is unknown.
+        self.model.lapsed_hosts.clone_from(&expectation.lapsed_hosts);
+        // During a fault, a dry run may also remove the rules that only count.
         let is_enforced = is_always(|it| it.is_enforced);
-        if is_always(|it| it.has_outputs) && (is_enforced || fault != Some(Fault::Partition)) {
+        if is_always(|it| it.has_outputs) && (is_enforced || fault.is_none()) {
             let includes_routes = is_enforced && transition != Transition::Stop;
             self.consumers.check_snapshots(&PERMANENT_HOSTS, includes_routes, &description);
         }
@@ -325,6 +338,7 @@ fn check_steps(seed: u64, steps: Vec<Step>) {
             layout,
             configured_allowlist: BTreeSet::new(),
             stored_allowlist: BTreeSet::new(),
+            lapsed_hosts: BTreeSet::new(),
             results: vec![PERMANENT_HOSTS.map(String::from).into()],
         };
         let gateway = TestGateway::start_in(directory.clone(), &model.format_settings());

@@ -223,6 +223,21 @@ fn unit_withdraws_the_routes_if_a_stop_has_cancelled_the_restart() {
     }
 }
 
+#[test]
+fn exit_kills_the_descendants_of_a_running_command() {
+    let mut gateway = TestGateway::start_gateway("");
+    let script = format!("sleep 600 & echo $! > {}; wait", gateway.get_path("child").display());
+    gateway.reload_settings(&format!(
+        "blocklist.outputs = [{{ format = 'text', path = 'list', command = ['sh', '-c', '{script}'] }}]"
+    ));
+    let process_id = wait_for_file(&gateway, "child", |text| text.ends_with('\n'));
+    gateway.end_tasks(true);
+    wait_until("the command's child has ended", || {
+        let arguments = std::fs::read(format!("/proc/{}/cmdline", process_id.trim()));
+        arguments.unwrap_or_default().is_empty().then_some(())
+    });
+}
+
 fn run_withdrawal(directory: &TempDir, config: &str) -> Result<String, String> {
     std::fs::write(directory.path().join("gateway.toml"), config).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 use sodalis_blocklist::parse_prefix;
 use tokio::process::Command;
 use tokio::time::timeout;
@@ -64,14 +66,29 @@ pub fn list_prefixes(contents: &[u8]) -> Vec<IpNet> {
     prefixes
 }
 
+/// Kills a cancelled command with its descendants, which could otherwise load an old list after a newer one.
+struct ProcessGroup(Option<Pid>);
+
+impl Drop for ProcessGroup {
+    fn drop(&mut self) {
+        if let Some(Err(error)) = self.0.map(|id| killpg(id, Signal::SIGKILL)) {
+            tracing::debug!(%error, "cannot kill a cancelled command");
+        }
+    }
+}
+
 pub async fn run_command(command: &[String]) -> anyhow::Result<()> {
     let Some((program, arguments)) = command.split_first() else { return Ok(()) };
     let mut command = Command::new(program);
-    command.args(arguments).stdin(Stdio::null()).kill_on_drop(true);
-    let output = timeout(COMMAND_TIMEOUT, command.output())
+    command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let describe_failure = || format!("cannot run {program}");
+    let child = command.process_group(0).spawn().with_context(describe_failure)?;
+    let mut group = ProcessGroup(child.id().map(|id| Pid::from_raw(id as i32)));
+    let output = timeout(COMMAND_TIMEOUT, child.wait_with_output())
         .await
         .with_context(|| format!("{program} did not finish within {COMMAND_TIMEOUT:?}"))?
-        .with_context(|| format!("cannot run {program}"))?;
+        .with_context(describe_failure)?;
+    group.0 = None;
     let message = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     let message: String = message.trim().chars().take(MAX_ERROR_LENGTH).collect();
     ensure!(output.status.success(), "{program} ended with {}: {message}", output.status);
