@@ -50,13 +50,14 @@ pub async fn recover_node<S: StateMachine>(
     let mut last_warning = Instant::now();
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
-    // A voter that neither the configuration nor the log names.
-    let mut other_voter = None;
+    // The nodes that only the other groups name as voters. Every later survey includes all of them.
+    let mut other_voters = BTreeMap::new();
     let start_time = Instant::now();
     discard_foreign_log(node, log_store).await?;
     loop {
-        let further_node = other_voter.take().or_else(|| known_leader.clone());
-        let survey = survey_voters(node, log_store, further_node).await;
+        let further_nodes =
+            Vec::from_iter(known_leader.clone().into_iter().chain(other_voters.clone()));
+        let survey = survey_voters(node, log_store, &further_nodes).await;
         let outcome = match node.is_log_obsolete.send_replace(false) {
             true => Some(Err("the group has lost entries that this node has applied".to_owned())),
             false => match join_leader(node, log_store, &survey).await {
@@ -72,11 +73,11 @@ pub async fn recover_node<S: StateMachine>(
         let starts_group = is_new_group || survey.is_complete() && survey.is_majority_starting();
         if starts_group && survey.find_leader().is_none() && outcome.is_none() {
             let OtherVoters { running, is_any_missing } = look_up_voters(node, &survey).await;
-            other_voter = running;
-            if other_voter.is_some()
+            if !running.is_empty()
                 || is_new_group && is_any_missing && start_time.elapsed() < OTHER_VOTER_TIMEOUT
             {
-                tracing::warn!(running = ?other_voter, "the other groups know other voters of this group");
+                tracing::warn!(?running, "the other groups know other voters of this group");
+                other_voters.extend(running);
                 tokio::time::sleep(timeouts.election).await;
                 continue;
             }

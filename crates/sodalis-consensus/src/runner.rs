@@ -177,7 +177,7 @@ impl<S: StateMachine> RaftInstance<S> {
         loop {
             sleep(contact_timeout / 2).await;
             if !self.has_leader_contact(contact_timeout)
-                && survey_voters(node, log_store, None).await.is_replaced(&node.config.address)
+                && survey_voters(node, log_store, &[]).await.is_replaced(&node.config.address)
             {
                 return;
             }

@@ -98,11 +98,11 @@ impl Survey {
     }
 }
 
-/// Queries the configured voters, and then any further voters that the answers name.
+/// Queries the configured voters and `further_nodes`, and then any further voters that the answers name.
 pub async fn survey_voters<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
-    known_leader: Option<(NodeId, String)>,
+    further_nodes: &[(NodeId, String)],
 ) -> Survey {
     let config = &node.config;
     let own_id = config.get_node_id();
@@ -113,8 +113,8 @@ pub async fn survey_voters<S: StateMachine>(
         let configured =
             config.voters.iter().map(|(name, address)| (NodeId(name.clone()), address));
         let required = survey.list_required_nodes().map(|(id, address)| (id.clone(), address));
-        let known_leader = known_leader.iter().map(|(id, address)| (id.clone(), address));
-        let queries: Vec<_> = (configured.chain(required).chain(known_leader))
+        let further_nodes = further_nodes.iter().map(|(id, address)| (id.clone(), address));
+        let queries: Vec<_> = (configured.chain(required).chain(further_nodes))
             .filter(|(node_id, _)| queried.insert(node_id.clone()))
             .map(|(node_id, address)| (node.network.create_client(&node_id, address), node_id))
             .map(|(client, node_id)| async move {
@@ -133,8 +133,8 @@ pub async fn survey_voters<S: StateMachine>(
 /// What [`ReplicaConfig::voter_lookup`](crate::ReplicaConfig::voter_lookup) adds to a survey.
 #[derive(Default)]
 pub struct OtherVoters {
-    /// A leader with a majority, or else a voter with a log that the survey lacks.
-    pub running: Option<(NodeId, String)>,
+    /// A leader with a majority, and the voters with a log that the survey lacks.
+    pub running: Vec<(NodeId, String)>,
     /// Whether the lookup names a voter that the survey lacks.
     pub is_any_missing: bool,
 }
@@ -149,8 +149,8 @@ pub async fn look_up_voters<S: StateMachine>(node: &Node<S>, survey: &Survey) ->
         let report = node.network.query_process(&node_id, &address, timeout).await?;
         let is_leader = report.is_leader && report.has_leader;
         (is_leader || is_missing(&node_id) && report.log.last_log_id.is_some())
-            .then_some((is_leader, (node_id, address)))
+            .then_some((node_id, address))
     });
-    let running = join_all(queries).await.into_iter().flatten().max().map(|(_, voter)| voter);
+    let running = join_all(queries).await.into_iter().flatten().collect();
     OtherVoters { running, is_any_missing }
 }

@@ -263,3 +263,22 @@ fn learner_stays_ready_with_the_longest_election_timeout() {
         assert_eq!(world.wait_until(Duration::from_secs(120), is_restarted).await, None);
     });
 }
+
+#[test]
+fn voters_start_although_other_groups_name_their_learners_as_voters() {
+    check_seeds(async |world| {
+        let (voters, learners) = (["v1", "v2", "v3"], ["l1", "l2", "l3", "l4", "l5"]);
+        let start_machine = |name: &&str| {
+            start_node(&world, name, map_addresses(&voters), move |config| {
+                let look_up_voters =
+                    move || ready(map_addresses(&learners).into_iter().collect()).boxed();
+                config.voter_lookup = Some(Arc::new(look_up_voters));
+            })
+        };
+        let machines = Vec::from_iter(voters.iter().chain(&learners).map(start_machine));
+        wait_until_ready(&world, &machines, 60).await;
+        machines.iter().for_each(|machine| machine.cut_power());
+        machines.iter().for_each(Machine::start_process);
+        wait_until_ready(&world, &machines, 10).await;
+    });
+}
