@@ -1,13 +1,15 @@
 //! The redb file, which is opened at its first use, and again after an error.
 
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use redb::{ReadTransaction, ReadableDatabase, WriteTransaction};
 use sodalis_host::{Disk, is_database_corruption};
+use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use tokio::sync::watch;
 
@@ -32,12 +34,23 @@ pub(crate) struct Database {
     pub generation: watch::Sender<u64>,
     /// Set at such a replacement, until the new file has the current blocklist.
     pub is_rebuilding: AtomicBool,
+    pub get_ledger_epochs: OnceLock<Box<dyn Fn() -> Range<Epoch> + Send + Sync>>,
 }
 
 impl Database {
     pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
-        let (handle, commit_count, generation, is_rebuilding) = Default::default();
-        Self { disk, timing, retention, handle, commit_count, generation, is_rebuilding }
+        let (handle, commit_count, generation, is_rebuilding, get_ledger_epochs) =
+            Default::default();
+        Self {
+            disk,
+            timing,
+            retention,
+            handle,
+            commit_count,
+            generation,
+            is_rebuilding,
+            get_ledger_epochs,
+        }
     }
 
     pub fn read_snapshot<T>(&self, read: impl FnOnce(&ReadTransaction) -> Result<T>) -> Result<T> {
@@ -94,7 +107,8 @@ impl Database {
         let database = match self.open_file() {
             Err(error) if is_database_corruption(&error) => {
                 tracing::error!(%error, "{PATH} is corrupt; moving it to {PATH}.corrupt");
-                salvage_database(&*self.disk, self.timing, self.retention).context(
+                let epochs = self.get_ledger_epochs.get().map(|get| get()).unwrap_or_default();
+                salvage_database(&*self.disk, self.timing, self.retention, epochs).context(
                     "it is corrupt, and its intact rows cannot be copied; free as much disk space \
                      as it has, or move it away to discard them",
                 )?;

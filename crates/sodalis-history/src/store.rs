@@ -91,6 +91,15 @@ impl Store {
         }
     }
 
+    /// Sets where the epochs come from whose results can be read again. The repair of a corrupt file
+    /// deletes no intact row of earlier ones. Only the first call counts.
+    pub fn follow_ledger(
+        &self,
+        get_epochs: impl Fn() -> std::ops::Range<Epoch> + Send + Sync + 'static,
+    ) {
+        self.database.get_ledger_epochs.get_or_init(|| Box::new(get_epochs));
+    }
+
     /// Precedes the first update of each generation. The address history and the trends continue at
     /// [`AddressIndex::get_next_epoch`].
     pub fn load_position(&self) -> Result<Position> {

@@ -114,6 +114,12 @@ impl Ledger {
         (policy.size_limit, policy.min_retention) = (size_limit, min_retention.max(MIN_RETENTION));
     }
 
+    /// Returns the epochs from the oldest stored result to the head. Without any, they start at 0.
+    pub fn get_stored_epochs(&self) -> std::ops::Range<Epoch> {
+        let oldest = self.storage.bodies.index.borrow().list_sizes().last();
+        oldest.map_or(Epoch(0), |(epoch, _)| epoch)..self.get_head().next_epoch
+    }
+
     pub fn get_retention_status(&self) -> RetentionStatus {
         let result_bytes =
             self.storage.bodies.index.borrow().list_sizes().map(|(_, size)| size).sum();

@@ -108,6 +108,8 @@ impl MaterializedViews {
         own_floods.add_address_space(&config.address_space, &config.unused_space);
         let timing = gateway.get_consortium().get_latest().timing;
         let store = Arc::new(Store::new(gateway.host.get_disk(), timing, gateway.retention));
+        let ledger = gateway.ledger.clone();
+        store.follow_ledger(move || ledger.get_stored_epochs());
         Ok(Arc::new(Self {
             blocklist,
             events: EventFeed::new(gateway.host.clone(), store.clone()),

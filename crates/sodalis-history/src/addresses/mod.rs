@@ -4,6 +4,7 @@
 //! write-ahead log: after a restart, or the loss of the file, its results are added again.
 
 mod query;
+mod repair;
 mod rows;
 mod segments;
 
@@ -21,6 +22,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
 pub use self::query::{AddressHistory, DailyReleases, PrefixReleases, RangeReleases, Releases};
+pub(crate) use self::repair::{find_day_start, find_first_replaceable_epoch, truncate_history};
 pub(crate) use self::segments::{SegmentWriter, StoredEvidence};
 use crate::database::Database;
 use crate::tables::{
@@ -83,27 +85,6 @@ impl DueSegment {
         self.rows.iter().try_for_each(|&row| writer.add_row(row))?;
         writer.finish_block()
     }
-}
-
-/// Deletes the day of `epoch` and the later ones, so that the ledger supplies them again. `snapshot`
-/// is the state before `transaction`.
-pub(crate) fn truncate_history(
-    snapshot: &ReadTransaction,
-    transaction: &WriteTransaction,
-    epoch: Epoch,
-    timing: Timing,
-) -> Result<()> {
-    let day = timing.get_start_millis(epoch) / DAY_MILLIS;
-    transaction.open_table(ADDRESS_BLOCKS)?.retain_in((day, 0, 0).., |_, _| false)?;
-    let end_epoch = Epoch((day * DAY_MILLIS).div_ceil(timing.get_epoch_millis()));
-    let truncate_range = |range: Range<Epoch>| {
-        Some(range.start..range.end.min(end_epoch)).filter(|range| !range.is_empty())
-    };
-    let epochs = truncate_range(read_metadata(snapshot, EPOCHS_KEY)?).unwrap_or_default();
-    let missing_epochs: Vec<Range<Epoch>> = read_metadata(snapshot, MISSING_EPOCHS_KEY)?;
-    let missing_epochs = Vec::from_iter(missing_epochs.into_iter().filter_map(truncate_range));
-    write_metadata(transaction, EPOCHS_KEY, &epochs)?;
-    write_metadata(transaction, MISSING_EPOCHS_KEY, &missing_epochs)
 }
 
 impl PendingRows {

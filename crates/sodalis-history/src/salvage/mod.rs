@@ -2,6 +2,7 @@
 
 mod pages;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use sodalis_protocol::config::Timing;
 
 pub(crate) use self::pages::FixedWidths;
 use self::pages::{DamagedFile, TableDirectory};
-use crate::addresses::truncate_history;
+use crate::addresses::{find_day_start, find_first_replaceable_epoch, truncate_history};
 use crate::database::{COMMIT_COUNT_KEY, PATH};
 use crate::events::rebuild_event_log;
 use crate::tables::{
@@ -30,7 +31,12 @@ const TEMPORARY_PATH: &str = "events-v1.redb.tmp";
 pub(crate) type Gap<K> = [Option<K>; 2];
 
 /// Writes [`SALVAGED_PATH`] from the corrupt [`PATH`], unless that has no tables of this format.
-pub(crate) fn salvage_database(disk: &dyn Disk, timing: Timing, retention: Duration) -> Result<()> {
+pub(crate) fn salvage_database(
+    disk: &dyn Disk,
+    timing: Timing,
+    retention: Duration,
+    ledger_epochs: Range<Epoch>,
+) -> Result<()> {
     let file = DamagedFile::open_on_disk(disk, PATH)?;
     let Some(directory) = select_directory(&file)? else { return Ok(()) };
     let has_current_format = match read_number(&file, &directory, FORMAT_KEY)? {
@@ -50,7 +56,7 @@ pub(crate) fn salvage_database(disk: &dyn Disk, timing: Timing, retention: Durat
             *gaps = copy_table(&file, &directory, table, &transaction)?;
         }
         transaction.commit()?;
-        repair_tables(&database, gaps, timing, retention)
+        repair_tables(&database, gaps, timing, retention, ledger_epochs)
     };
     // Frees the space on a full disk. The first error is the one to report.
     fill_file().inspect_err(|_| drop(disk.remove_file(TEMPORARY_PATH)))?;
@@ -126,6 +132,7 @@ fn repair_tables(
     gaps: [Vec<Gap<Vec<u8>>>; ALL_TABLES.len()],
     timing: Timing,
     retention: Duration,
+    ledger_epochs: Range<Epoch>,
 ) -> Result<()> {
     // A recorded loss makes the bans and the MISP feed consult the address history.
     let [metadata, sequences, batches, compacted_batches, _bans, addresses, trends, _as_names] =
@@ -140,14 +147,32 @@ fn repair_tables(
     let decode_gap = |gap: Gap<Vec<u8>>| gap.map(|key| Some(TrendKey::from_bytes(&key?)));
     let trend_gaps = Vec::from_iter(trends.into_iter().map(decode_gap));
     let has_metadata = metadata.is_empty();
-    let trend_epoch = repair_totals(&transaction, &trend_gaps, has_metadata, timing, retention)?;
+    let replaceable_epochs =
+        find_first_replaceable_epoch(&transaction, &ledger_epochs)?..ledger_epochs.end;
+    let trend_epoch = repair_totals(
+        &transaction,
+        &trend_gaps,
+        has_metadata,
+        timing,
+        retention,
+        &replaceable_epochs,
+    )?;
     let address_epoch = addresses.first().map(|[previous_key, _]| {
         Epoch(previous_key.as_ref().map_or(0, |key| <(u64, u64, u128)>::from_bytes(key).1))
     });
     let metadata_epoch = (!has_metadata).then_some(Epoch(0));
     // The ledger supplies both the history and the trends from the history's end.
-    if let Some(epoch) = [trend_epoch, address_epoch, metadata_epoch].into_iter().flatten().min() {
-        truncate_history(&database.begin_read()?, &transaction, epoch, timing)?;
+    let lost_epoch = metadata_epoch.or(address_epoch);
+    if let Some(epoch) = [trend_epoch, lost_epoch].into_iter().flatten().min() {
+        let day_start = find_day_start(epoch, timing);
+        let end_epoch = day_start.max(replaceable_epochs.start);
+        truncate_history(
+            &database.begin_read()?,
+            &transaction,
+            end_epoch,
+            lost_epoch.filter(|_| end_epoch > day_start),
+            timing,
+        )?;
     }
     write_metadata(&transaction, FORMAT_KEY, &FORMAT_VERSION)?;
     // Like a restored file, it may lack the last commits, and readers of the old one start again.

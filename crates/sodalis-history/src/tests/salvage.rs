@@ -194,3 +194,37 @@ fn erased_root_page_costs_no_intact_rows() {
     let losses = damage_each_page(|page| page.fill(0));
     assert!(losses.iter().flatten().all(|&percent| percent <= 50), "one page cost most of a table");
 }
+
+#[test]
+fn damaged_page_costs_no_intact_rows_whose_results_the_size_limit_has_deleted() {
+    let source = TempDir::new().unwrap();
+    for hour in 0..HOUR_COUNT {
+        apply_results(&open_store(&source), hour..hour + 1);
+    }
+    let file = std::fs::read(source.path().join(Store::FILE_NAME)).unwrap();
+    let mut lost_hour_counts = Vec::new();
+    for first_hour in [HOUR_COUNT - 3, HOUR_COUNT - 1] {
+        for offset in (0..file.len()).step_by(PAGE_BYTES) {
+            let (directory, mut file) = (TempDir::new().unwrap(), file.clone());
+            file[offset + 300] ^= 0xFF;
+            std::fs::write(directory.path().join(Store::FILE_NAME), file).unwrap();
+            let store = open_store(&directory);
+            store.follow_ledger(move || get_epoch(first_hour)..get_epoch(HOUR_COUNT - 1) + 1);
+            store.load_position().unwrap();
+            if !directory.path().join("events-v1.redb.corrupt").exists() {
+                continue;
+            }
+            store.check_for_loss(false, Some(get_time(0)), get_time(HOUR_COUNT - 1)).unwrap();
+            apply_results(&store, first_hour..HOUR_COUNT);
+            let hours = count_trend_epochs(&store, Step::Hour);
+            assert_eq!(hours.last(), Some(&1), "offset={offset}");
+            lost_hour_counts.push(hours[72..].iter().filter(|&&count| count == 0).count());
+            let history = store.addresses.read_history(list_prefixes(0).next().unwrap()).unwrap();
+            let epoch_count = history.days.last().unwrap().releases.counts.epoch_count;
+            assert!(epoch_count == 24 || !history.missing.is_empty(), "offset={offset}");
+        }
+    }
+    // Only the root page of the trends has so many hours.
+    let large_loss_count = lost_hour_counts.iter().filter(|&&count| count > 12).count();
+    assert!(large_loss_count <= 2 && lost_hour_counts.len() > 20, "{lost_hour_counts:?}");
+}

@@ -1,6 +1,7 @@
 //! Makes the totals consistent after a corrupt file has lost blocks.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -19,13 +20,14 @@ const HOUR_STEP: u8 = Step::Hour as u8;
 const DAY_STEP: u8 = Step::Day as u8;
 
 /// Deletes the periods that may be incomplete, and derives each lost day from its hours. If lost
-/// hours are within `retention`, it moves the end of the totals back to them, and returns that epoch.
+/// hours are within `retention` and `replaceable_epochs`, it moves the end of the totals back to them, and returns that epoch.
 pub(crate) fn repair_totals(
     transaction: &WriteTransaction,
     gaps: &[Gap<TrendKey>],
     is_end_known: bool,
     timing: Timing,
     retention: Duration,
+    replaceable_epochs: &Range<Epoch>,
 ) -> Result<Option<Epoch>> {
     let mut blocks = transaction.open_table(TREND_BLOCKS)?;
     let get_hour = |key: Option<TrendKey>| key.filter(|key| key.0 == HOUR_STEP).map(|key| key.1);
@@ -47,7 +49,10 @@ pub(crate) fn repair_totals(
     }
     let retention_start =
         timing.get_start_millis(end_epoch).saturating_sub(retention.as_millis() as u64);
-    let retained_hour = (retention_start / HOUR_MILLIS) as u32;
+    let replaceable_hour = timing.get_start_millis(replaceable_epochs.start).div_ceil(HOUR_MILLIS);
+    let retained_hour = (retention_start / HOUR_MILLIS).max(replaceable_hour) as u32;
+    // If the last hour stays and its end is unknown, it may include any epoch that the ledger has.
+    let end_epoch = if is_end_known { end_epoch } else { end_epoch.max(replaceable_epochs.end) };
     let retained_gaps = lost_hours.iter().filter(|hours| *hours.end() >= retained_hour);
     let end_hour = retained_gaps.map(|hours| retained_hour.max(*hours.start())).min();
     let new_end_epoch = end_hour.map(|hour| find_first_epoch(hour, timing).min(end_epoch));
