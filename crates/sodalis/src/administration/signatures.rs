@@ -44,6 +44,16 @@ impl SignatureFile {
         Ok(Self { group, fingerprint, signature: key.sign_digest(digest) })
     }
 
+    /// Returns the file of each signature that `proposal` has.
+    pub fn list_signatures(proposal: &Proposal, parent: &Configuration) -> Vec<(Signer, Self)> {
+        let fingerprint = proposal.compute_fingerprint();
+        let create_file = |signer: Signer| {
+            let (group, signature) = (signer.group, *proposal.signatures.get(&signer.key)?);
+            Some((signer, Self { group, fingerprint, signature }))
+        };
+        proposal.list_signers(parent).into_iter().filter_map(create_file).collect()
+    }
+
     /// Adds this signature to `proposal`, and returns whose it is.
     pub fn add_to_proposal(
         &self,

@@ -9,6 +9,8 @@ use sodalis_host::{Disk, SystemDisk, ignore_not_found, lock_directory, parse_fil
 use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
 use sodalis_protocol::Consortium;
 
+use super::proposals::{PROPOSAL_DIRECTORY, list_proposal_directories};
+
 const LEDGER_DIRECTORY: &str = "ledger";
 const TEMPORARY_LEDGER_DIRECTORY: &str = "ledger.tmp";
 /// A group without a Raft log knows that it may have forgotten signatures, unlike one with an old log.
@@ -35,6 +37,10 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
             write_durably(&disk, STORED_CONSORTIUM_FILE, &[saved.encode_file().as_bytes()])?;
         }
         copy_ledger(backup, &data_directory, &saved)?;
+        for directory in list_proposal_directories(backup)? {
+            let directory = directory.display();
+            println!("submit the proposal in {directory} again, unless `sodalis status` lists it");
+        }
     }
     for path in DISCARDED_DIRECTORIES.map(|directory| data_directory.join(directory)) {
         ignore_not_found(fs::remove_dir_all(&path))
@@ -45,7 +51,7 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
     Ok(())
 }
 
-/// Copies the results and the configuration history, which every party has, and nothing else.
+/// Copies the results and the configuration history with its proposals, which every party has, and nothing else.
 pub fn export_backup(backup: &Path, output_directory: &Path) -> anyhow::Result<()> {
     let _lock = lock_directory(backup)?;
     let history: Consortium = parse_file(&backup.join(STORED_CONSORTIUM_FILE), str::parse)?;
@@ -54,6 +60,10 @@ pub fn export_backup(backup: &Path, output_directory: &Path) -> anyhow::Result<(
     let is_empty = disk.list_directory("")?.iter().all(|it| it == TEMPORARY_LEDGER_DIRECTORY);
     ensure!(is_empty, "{output} is not empty; expected a directory without other files");
     copy_ledger(backup, output_directory, &history)?;
+    if !list_proposal_directories(backup)?.is_empty() {
+        let [source, copy] = [backup, output_directory].map(|it| it.join(PROPOSAL_DIRECTORY));
+        copy_recursively(&source, &copy)?;
+    }
     write_durably(&disk, STORED_CONSORTIUM_FILE, &[history.encode_file().as_bytes()])?;
     println!("{output} has only the results and the configuration history");
     Ok(())

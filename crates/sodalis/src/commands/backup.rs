@@ -21,8 +21,10 @@ use ureq::http::Method;
 
 use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::group_survey::GroupSurvey;
+use crate::administration::pool::fetch_proposals;
 use crate::backup::allowlist::copy_allowlist;
 use crate::backup::events::{EVENT_FILE, merge_events};
+use crate::backup::proposals::save_proposals;
 use crate::backup::records::{copy_records, fetch_unsaved_records};
 use crate::backup::results::import_results;
 use crate::backup::tokens::copy_tokens;
@@ -87,6 +89,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         outcomes.push(("events", backup.save_events()));
         outcomes.push(("snapshot", backup.save_store()));
     }
+    let proposals = fetch_proposals(&backup.connection).await;
+    let parent = backup.connection.consortium.get_latest();
+    outcomes.push(("proposals", save_proposals(&backup.output_directory, &proposals, parent)));
     outcomes.push(("results", backup.save_results().await));
     let errors = Vec::from_iter(outcomes.into_iter().filter_map(|(part, outcome)| {
         outcome.err().map(|error| format!("cannot save the {part}: {error:#}"))

@@ -120,7 +120,7 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
         let consortium = parse_file(history, str::parse)?;
         let checkpoint = read_checkpoint(path, &consortium)?;
         let (group, file) = sign_checkpoint(&checkpoint, &consortium, keys)?;
-        check_acceptance(path, group, file.checkpoint, checkpoint.proposal.is_some())?;
+        check_acceptance(path, group, &checkpoint, &consortium)?;
         return write_signature_file(group, &file, output);
     }
     if let Action::Export { backup, output } = &action {
@@ -148,7 +148,8 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
             let (checkpoint, connection) = accept_checkpoint(&path).await?;
             let path = get_acceptance_path(&path, connection.get_own_group()?);
             let fingerprint = checkpoint.compute_fingerprint(&connection.consortium);
-            write_private_file(&path, &format!("{fingerprint}\n"), IfExists::Replace)?;
+            let version = connection.consortium.get_latest().version;
+            write_private_file(&path, &format!("{fingerprint} {version}\n"), IfExists::Replace)?;
             println!("the group has accepted it; `sign --offline` also needs {}", path.display());
         }
         Action::Sign { checkpoint, keys, output, .. } => {
@@ -258,19 +259,29 @@ fn get_acceptance_path(checkpoint_path: &Path, group: GroupId) -> PathBuf {
 }
 
 /// Only a running group can check the members' approvals of a version. The file protects the operator
-/// from its own omission, so it needs no signature.
+/// from its own omission, so it needs no signature. It also has the newest version, because an older
+/// history can select a key that has been replaced.
 fn check_acceptance(
     checkpoint_path: &Path,
     group: GroupId,
-    fingerprint: Digest,
-    has_version: bool,
+    checkpoint: &Checkpoint,
+    consortium: &Consortium,
 ) -> anyhow::Result<()> {
     let path = get_acceptance_path(checkpoint_path, group);
     let text = ignore_not_found(std::fs::read_to_string(&path))?;
-    if text.is_none_or(|text| text.trim() != fingerprint.to_string()) {
+    let fingerprint = checkpoint.compute_fingerprint(consortium).to_string();
+    if let Some(version) = text.as_ref().and_then(|text| text.strip_prefix(&fingerprint)) {
+        let expected: u32 =
+            version.trim().parse().with_context(|| format!("invalid {}", path.display()))?;
+        let version = consortium.get_latest().version;
+        ensure!(
+            version >= expected,
+            "the history ends at version {version}, expected {expected}; get it with `sodalis consortium export`"
+        );
+    } else {
         let cause = format!("{} does not show that group {group} has accepted it", path.display());
         ensure!(
-            !has_version,
+            checkpoint.proposal.is_none(),
             "the checkpoint records a version, and {cause}; run `sodalis recovery accept`, and copy that file"
         );
         println!("the checkpoint fails any result that only your nodes have, because {cause}");
@@ -295,6 +306,13 @@ async fn apply_checkpoint(
     for path in signature_paths {
         let file: SignatureFile = read_toml_file(path)?;
         ensure!(file.checkpoint == fingerprint, "{} signs another checkpoint", path.display());
+        let versions = checkpoint.list_versions(&connection.consortium).into_values();
+        let mut groups = versions.flat_map(|version| version.groups.iter_by_group());
+        ensure!(
+            groups.any(|(_, group)| file.signatures.contains_key(&group.get_operator_key())),
+            "{} has no current operator's key; sign again, with the output of `sodalis consortium export`",
+            path.display()
+        );
         signatures.extend(file.signatures);
     }
     call_own_group(connection, ApplyCheckpoint(checkpoint.clone(), signatures)).await?;
@@ -313,4 +331,26 @@ async fn check_last_entry(connection: &Connection, checkpoint: &Checkpoint) -> a
         "the checkpoint has no effect: the ledger has already passed epoch {epoch} with other entries"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn offline_signature_needs_the_history_with_which_the_group_has_accepted() {
+        let (history, directory) =
+            (TestConsortium::new(5).consortium, tempfile::tempdir().unwrap());
+        let (checkpoint, path) =
+            (Checkpoint::new(history.get_genesis()), directory.path().join("a"));
+        let check_version = |version: u32| {
+            let text = format!("{} {version}\n", checkpoint.compute_fingerprint(&history));
+            std::fs::write(get_acceptance_path(&path, GroupId::A), text).unwrap();
+            check_acceptance(&path, GroupId::A, &checkpoint, &history)
+        };
+        check_version(1).unwrap();
+        assert!(check_version(2).unwrap_err().to_string().contains("version 1, expected 2"));
+    }
 }
