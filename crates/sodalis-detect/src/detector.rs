@@ -106,6 +106,16 @@ impl Detector {
         }
     }
 
+    /// States an address space of an earlier process. Its unchanged addresses get no warm-up. Newer spaces
+    /// must precede older ones.
+    pub fn add_earlier_space(
+        &mut self,
+        address_space: &[ipnet::IpNet],
+        unused_space: &[ipnet::IpNet],
+    ) {
+        self.floods.add_earlier_space(address_space, unused_space);
+    }
+
     /// Derives the turns of slow scanners from the consortium's `key`. Members' votes for them coincide
     /// only if all have set the same one.
     pub fn set_layout_key(&mut self, key: &LayoutKey) {

@@ -21,6 +21,7 @@ pub use count::classify::{get_service, is_omittable};
 pub use count::counter::{Counter, Counts};
 pub use count::subsampling::PerCountClass;
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};
+pub use flood::MAX_SPACE_COUNT;
 pub use flood::classify::get_amplification_vector;
 pub use report::evidence::{
     Evidence, FloodTotals, FloodedDestination, NoiseFloor, SourceEvidence, Warning,

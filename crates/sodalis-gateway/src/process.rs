@@ -115,6 +115,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     };
     let intake = Intake::start_with_parameters(parameters, &mut router)?;
     intake.restore_window().await;
+    intake.restore_address_spaces().await;
     intake.restore_collectors().await;
     if collector_listener.is_some() || !config.expected_collectors.is_empty() {
         intake.require_collectors(config.expected_collectors.clone());
@@ -163,6 +164,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         never = gateway.check_collector_list(&intake) => match never {},
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
+        never = intake.save_address_spaces_continuously() => match never {},
         never = gateway.save_count_baselines_periodically() => match never {},
         never = &mut view_tasks => match never {},
         never = notify_watchdog(&views.blocklist) => match never {},

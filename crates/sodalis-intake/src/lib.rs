@@ -12,6 +12,7 @@ mod collectors;
 mod merge_tasks;
 mod merger;
 mod service;
+mod space_file;
 mod window_file;
 mod window_log;
 
@@ -131,6 +132,7 @@ struct Shared {
     window_log: Arc<tokio::sync::Mutex<Option<window_log::LogState>>>,
     collectors: watch::Sender<CollectorTable>,
     collector_file: SavedFile<SavedCollectors>,
+    space_file: SavedFile<space_file::SavedSpaces>,
     reachability_gauges: Family<[(&'static str, String); 1], Gauge>,
     reports: watch::Sender<Option<(Epoch, Arc<Report>)>>,
     evidence: watch::Sender<(Option<Epoch>, Arc<Evidence>)>,
@@ -171,6 +173,7 @@ impl Intake {
         let shared = Arc::new(Shared {
             incarnation: host.generate_public_random(),
             collector_file: SavedFile::new(host.clone()),
+            space_file: SavedFile::new(host.clone()),
             host,
             consortium,
             clock,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ipnet::IpNet;
 use prometheus_client::metrics::counter::Counter;
 use sodalis_detect::{
     Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, Preparation, SavedWindow,
@@ -90,6 +91,10 @@ impl Merger {
         self.detector.restore_window(window)?;
         self.detector.skip_to_epoch(self.open_epoch);
         Ok(())
+    }
+
+    pub fn add_earlier_space(&mut self, address_space: &[IpNet], unused_space: &[IpNet]) {
+        self.detector.add_earlier_space(address_space, unused_space);
     }
 
     pub fn get_open_epoch(&self) -> Epoch {

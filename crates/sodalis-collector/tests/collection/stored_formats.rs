@@ -7,10 +7,13 @@ use sodalis_collector::CountSink;
 use sodalis_intake::RemovalError;
 
 use crate::support::*;
-use crate::window_file::{CHANGES_DIRECTORY, SCANNER, WINDOW_FILE, count_restored_probes};
+use crate::window_file::{
+    CHANGES_DIRECTORY, SCANNER, SPACE_FILE, WINDOW_FILE, count_restored_probes, save_address_spaces,
+};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const CHANGES_FILE: &str = "scan-window-changes/001";
+const EARLIER_PREFIX: &str = "10.1.0.0/24";
 const COLLECTOR_FILE: &str = "collectors-v1.json";
 const COLLECTOR_COPY_FILE: &str = "gateway-collectors-v1.json";
 
@@ -30,6 +33,12 @@ async fn intake_restores_the_fixture_of_every_release() {
         let probe_count = count_restored_probes(&mut gateway, &window, FIRST_EPOCH + 1).await;
         assert_eq!(probe_count, 3, "{release:?}");
 
+        if release.join("intake").join(SPACE_FILE).exists() {
+            gateway.host.get_disk().write_file(SPACE_FILE, &[&read_fixture(SPACE_FILE)]).unwrap();
+            gateway.intake.restore_address_spaces().await;
+            let text = String::from_utf8(save_address_spaces(&gateway).await).unwrap();
+            assert!(text.contains(EARLIER_PREFIX), "{release:?}");
+        }
         if !release.ends_with("0.1.0") {
             let disk = gateway.host.get_disk();
             disk.write_file(COLLECTOR_FILE, &[&read_fixture(COLLECTOR_FILE)]).unwrap();
@@ -67,8 +76,12 @@ async fn write_fixture() {
     let disk = gateway.host.get_disk();
     wait_until("the copy is saved", || disk.read_file(COLLECTOR_COPY_FILE).is_ok()).await;
     gateway.intake.save_collectors().await.unwrap();
+    let mut member = get_member_settings();
+    member.address_space.push(EARLIER_PREFIX.parse().unwrap());
+    gateway.intake.update_member(member).unwrap();
+    save_address_spaces(&gateway).await;
     fs::create_dir_all(directory.join(CHANGES_DIRECTORY)).unwrap();
-    for name in [WINDOW_FILE, CHANGES_FILE, COLLECTOR_FILE, COLLECTOR_COPY_FILE] {
+    for name in [WINDOW_FILE, CHANGES_FILE, COLLECTOR_FILE, COLLECTOR_COPY_FILE, SPACE_FILE] {
         fs::write(directory.join(name), disk.read_file(name).unwrap()).unwrap();
     }
 }

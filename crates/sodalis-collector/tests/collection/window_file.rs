@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use sodalis_collector::CountSink;
-use sodalis_protocol::{Epoch, LossCause};
+use sodalis_detect::Counter;
+use sodalis_flow::FlowRecord;
+use sodalis_protocol::{DetectionSettings, Epoch, LossCause};
 use tokio::time::sleep;
 
 use crate::support::*;
 
 pub const WINDOW_FILE: &str = "scan-window-v1";
 pub const CHANGES_DIRECTORY: &str = "scan-window-changes";
+pub const SPACE_FILE: &str = "address-spaces-v1.json";
 pub const SCANNER: &str = "11.0.0.7";
 
 #[tokio::test]
@@ -167,4 +170,48 @@ pub async fn count_restored_probes(gateway: &mut TestGateway, bytes: &[u8], epoc
     gateway.intake.restore_window().await;
     gateway.close_epoch(epoch).await;
     gateway.intake.count_window_probes(SCANNER.parse().unwrap()).await
+}
+
+/// Returns the file once it has changed.
+pub async fn save_address_spaces(gateway: &TestGateway) -> Vec<u8> {
+    let read_file = || gateway.host.get_disk().read_file(SPACE_FILE).ok();
+    let previous = read_file();
+    tokio::select! {
+        never = gateway.intake.save_address_spaces_continuously() => match never {},
+        () = wait_until("the spaces are saved", || read_file() != previous) => read_file().unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn restart_with_another_address_space_learns_no_flood_of_the_unchanged_addresses() {
+    let detection = DetectionSettings { flood_baseline_seconds: 3600, ..Default::default() };
+    let mut gateway = TestGateway::start_with_detection(detection);
+    let mut member = get_member_settings();
+    member.address_space.push("10.1.0.0/24".parse().unwrap());
+    gateway.intake.update_member(member.clone()).unwrap();
+    let create_record = |index: u8, packets| FlowRecord {
+        src_addr: [45, index, 1, 1].into(),
+        dst_addr: [10, 0, 1, 1].into(),
+        protocol: Some(17),
+        src_port: Some(40_000),
+        dst_port: Some(7777),
+        packets: Some(packets),
+        bytes: Some(512 * packets),
+        duration_millis: Some(0),
+        ..FlowRecord::EMPTY
+    };
+    let mut counter = Counter::new(&member.address_space, &member.unused_space);
+    for index in 0..10 {
+        counter.add_records(&[create_record(0, 1)]);
+        gateway.intake.push_counts(FIRST_EPOCH + index, counter.take_counts());
+        gateway.close_epoch(FIRST_EPOCH + index).await;
+    }
+    gateway.intake.save_window().await;
+    save_address_spaces(&gateway).await;
+    gateway.restart_gateway();
+    gateway.intake.restore_window().await;
+    gateway.intake.restore_address_spaces().await;
+    let flood = Vec::from_iter((1..=40).map(|index| create_record(index, 8000 * EPOCH_SECONDS)));
+    gateway.intake.push_counts(FIRST_EPOCH + 10, count_records(&flood));
+    assert_eq!(gateway.close_epoch(FIRST_EPOCH + 10).await.1.len(), 40);
 }

@@ -9,6 +9,7 @@ use super::buckets::{Buckets, TICKS_PER_EPOCH, UsualArrivals, Volume};
 use super::classify::Purpose;
 use super::feeds::MAX_SILENCE_SECONDS;
 use super::light_senders::LightSenders;
+use super::recovery::BaselineRecovery;
 use super::row::{FloodRow, FlowKind, sum_samples};
 use super::traffic_key::{Destination, TrafficKey};
 use crate::address::AddressFamily;
@@ -115,6 +116,7 @@ struct Traffic {
     /// The part of a warm-up that the baseline seemed to have from a silent feed, and the epochs for which that
     /// feed can return. If it does, the new feed has not replaced it.
     withheld: (Volume, u32),
+    recovery: BaselineRecovery,
     /// The candidate of Boyer and Moore's majority vote among the destinations of those records, and its lead.
     main_address: (u128, f32),
     /// A limit on the baseline's rise, and the epochs until the flood's last bucket is complete.
@@ -287,7 +289,10 @@ impl Destinations {
             let index = ((row.get_span().oldest - 1) / TICKS_PER_EPOCH) as usize;
             warm_up.start_index = Some(warm_up.start_index.map_or(index, |it| it.min(index)));
         }
-        if row.is_returning() {
+        if row.find_return().is_some() {
+            row.add_to_buckets(traffic.recovery.get_returned_buckets(rules));
+        }
+        if row.find_return().is_some_and(|it| it.has_new_peer) {
             let rate = row.get_volume() * (1.0 / row.get_span().count_epochs());
             let rise = rate.combine_with(traffic.withheld.0, f32::min);
             traffic.baseline += rise;
@@ -374,7 +379,8 @@ impl Destinations {
                 * rules.flood_noise_packets;
             let noise_factor = (1.0 + noise as f32 / nominal.packets).max(MIN_NOISE_FACTOR);
             let threshold = nominal * noise_factor;
-            let excess = peak - traffic.baseline - traffic.compute_initial_rise(key, nominal);
+            let baseline = traffic.baseline + traffic.compute_initial_rise(key, nominal);
+            let excess = peak - baseline - traffic.recovery.compute_rise(baseline);
             let is_prefix_vector =
                 key.get_vector().is_some() && matches!(destination, Destination::Prefix(_));
             let min_fraction = match destination {
@@ -440,9 +446,13 @@ impl Destinations {
 
     /// Limits what the warm-up adds to the baseline of `key` to the traffic beside its `flood`.
     pub fn reject_warm_up(&mut self, key: TrafficKey, flood: &Buckets) {
-        if let Some(Traffic { baseline, warm_up: Some(warm_up), .. }) = self.traffic.get_mut(&key) {
+        if let Some(Traffic { baseline, recovery, warm_up: Some(warm_up), .. }) =
+            self.traffic.get_mut(&key)
+        {
             let earlier = *baseline - warm_up.added.take().unwrap_or_default();
             *baseline = earlier.combine_with(warm_up.buckets.find_peak_without(flood), f32::max);
+            // The flood may have been part of the baseline.
+            *recovery = BaselineRecovery::default();
         }
     }
 
@@ -461,6 +471,7 @@ impl Destinations {
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
             traffic.update_withheld(initial_rise, rules);
+            traffic.recovery.open_epoch(&mut traffic.baseline, bucket_count, rules);
             if rules.has_baselines() && traffic.rise_limit.is_none() {
                 let rise_weight =
                     if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };
@@ -499,6 +510,8 @@ impl Destinations {
             } else {
                 Volume::ZERO
             }) || traffic.baseline.get_fraction_of(threshold) >= MIN_BASELINE
+                || traffic.recovery.get_max_baseline().get_fraction_of(threshold)
+                    >= MIN_PREFIX_SURGE
         });
     }
 

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 
@@ -52,6 +53,11 @@ impl FloodDetector {
         self.spaces.1.set_space(member);
     }
 
+    pub fn add_earlier_space(&mut self, address_space: &[IpNet], unused_space: &[IpNet]) {
+        self.spaces.0.add_earlier_space(address_space, unused_space);
+        self.spaces.1.add_earlier_space(address_space, unused_space);
+    }
+
     pub fn update_rules(&mut self, old_rules: &Rules, rules: &Rules) {
         if !rules.has_baselines() {
             self.feeds = Feeds::default();
@@ -68,12 +74,12 @@ impl FloodDetector {
                 if rules.has_baselines() { self.feeds.add_run(run, rules) } else { u32::MAX };
             let ipv4 = counts.ipv4.observations.get(ipv4).unwrap_or_default();
             let ipv6 = counts.ipv6.observations.get(ipv6).unwrap_or_default();
-            let (feed, is_returning) = ((run, warm_epoch_count), self.feeds.is_returning(run));
+            let (feed, feed_return) = ((run, warm_epoch_count), self.feeds.find_return(run));
             for (part, count) in self.spaces.0.split_observations(ipv4, feed, &self.feeds) {
-                self.ipv4.add_observations(part, count, is_returning, rules);
+                self.ipv4.add_observations(part, count, feed_return, rules);
             }
             for (part, count) in self.spaces.1.split_observations(ipv6, feed, &self.feeds) {
-                self.ipv6.add_observations(part, count, is_returning, rules);
+                self.ipv6.add_observations(part, count, feed_return, rules);
             }
         }
         self.coverage.has_records |= counts.has_records;

@@ -130,6 +130,15 @@ struct Pauses {
     usual_length: u32,
     /// The epochs for which its flows are still returning after an outage.
     return_count: u32,
+    /// Whether another feed began during that outage.
+    has_new_peer: bool,
+}
+
+/// States that a feed has just returned from an outage.
+#[derive(Clone, Copy)]
+pub struct FeedReturn {
+    /// Whether another feed began meanwhile, whose warm-up may have taken this one for replaced.
+    pub has_new_peer: bool,
 }
 
 impl Pauses {
@@ -192,19 +201,21 @@ impl Feeds {
         let (warm_count, observed_count) = (feed.count_warm_epochs(), feed.pauses.observed_count);
         if let Some(length) = feed.pauses.end_pause(max_interval) {
             let max_count = observed_count.min(length + MIN_WARM_UP_EPOCHS);
-            if self.feeds.values().any(|other| other.pauses.observed_count < max_count) {
-                self.feeds.entry(key).and_modify(|it| it.pauses.return_count = max_interval);
-            }
+            let has_new_peer = self.feeds.values().any(|it| it.pauses.observed_count < max_count);
+            self.feeds.entry(key).and_modify(|it| {
+                it.pauses = Pauses { return_count: max_interval, has_new_peer, ..it.pauses };
+            });
         }
         warm_count
     }
 
-    /// Returns whether the feed of `run` has just returned from an outage during which another feed began.
-    pub fn is_returning(&self, run: &FeedRun) -> bool {
-        self.feeds.get(&(run.feed & !HAS_INTERVAL)).is_some_and(|it| it.pauses.return_count > 0)
+    pub fn find_return(&self, run: &FeedRun) -> Option<FeedReturn> {
+        let Pauses { return_count, has_new_peer, .. } =
+            self.feeds.get(&(run.feed & !HAS_INTERVAL))?.pauses;
+        (return_count > 0).then_some(FeedReturn { has_new_peer })
     }
 
-    /// Returns the same for the [`FeedRun::feed`] `id`, if that feed is known and has counted at the same scale.
+    /// Returns the same as [`Self::add_run`] for the [`FeedRun::feed`] `id`, if that feed is known and has counted at the same scale.
     pub fn find_warm_epoch_count(&self, id: u64) -> Option<u32> {
         let feed = self.feeds.get(&(id & !HAS_INTERVAL))?;
         (feed.has_interval || id & HAS_INTERVAL == 0).then(|| feed.count_warm_epochs())

@@ -25,6 +25,7 @@ mod partition;
 mod plain;
 mod profile;
 mod rate_table;
+mod recovery;
 mod regions;
 pub mod row;
 mod senders;
@@ -40,6 +41,7 @@ mod votes;
 mod watched_contacts;
 
 pub use detector::{FloodDetector, SavedFloods};
+pub use space_changes::MAX_SPACE_COUNT;
 
 /// Removes the half of `map` with the lowest weights, and returns the number of removed entries.
 fn evict_lighter_half<K: Copy + Ord, V>(

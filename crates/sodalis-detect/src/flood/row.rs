@@ -4,6 +4,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH, Volume};
 use super::classify::Purpose;
+use super::feeds::FeedReturn;
 use super::traffic_key::{Destination, TrafficKey};
 use crate::address::AddressFamily;
 use crate::count::counter::FamilyObservation;
@@ -18,6 +19,7 @@ const IS_UNUSED: u8 = 2;
 const IS_FOLDED: u8 = 4;
 const HAS_MIXED_LENGTHS: u8 = 8;
 const IS_RETURNING: u8 = 16;
+const HAS_NEW_PEER: u8 = 32;
 
 /// One record, or several of one host that were folded together.
 #[derive(Clone, Copy)]
@@ -35,7 +37,7 @@ pub struct FloodRow<F: AddressFamily> {
     ticks: [u16; 2],
     /// The epochs since its arrival.
     pub age: u8,
-    /// [`IS_INITIAL`], [`IS_UNUSED`], [`IS_FOLDED`], [`HAS_MIXED_LENGTHS`] and [`IS_RETURNING`].
+    /// [`IS_INITIAL`], [`IS_UNUSED`], [`IS_FOLDED`], [`HAS_MIXED_LENGTHS`], [`IS_RETURNING`] and [`HAS_NEW_PEER`].
     flags: u8,
     /// The vector to whose totals it was added.
     counted_vector: Option<Vector>,
@@ -128,13 +130,13 @@ impl<F: AddressFamily> FloodRow<F> {
         self.flags & IS_INITIAL != 0
     }
 
-    /// See [`super::feeds::Feeds::is_returning`].
-    pub fn is_returning(&self) -> bool {
-        self.flags & IS_RETURNING != 0
+    pub fn find_return(&self) -> Option<FeedReturn> {
+        let has_new_peer = self.flags & HAS_NEW_PEER != 0;
+        (self.flags & IS_RETURNING != 0).then_some(FeedReturn { has_new_peer })
     }
 
-    pub fn set_returning(&mut self) {
-        self.flags |= IS_RETURNING;
+    pub fn set_returning(&mut self, FeedReturn { has_new_peer }: FeedReturn) {
+        self.flags |= IS_RETURNING | (u8::from(has_new_peer) * HAS_NEW_PEER);
     }
 
     pub fn has_unused_destination(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Sparing the unchanged part of a member's address space the warm-up of a reload.
+//! Sparing the unchanged part of a member's address space the warm-up of a change.
 //!
 //! Each address space gives an exporter another feed. A destination that an earlier space had too keeps
 //! the age of that space's feed, so that no flood of it is learned as ordinary.
@@ -12,14 +12,24 @@ use crate::address::{AddressFamily, RangeSet};
 use crate::count::counter::FamilyObservation;
 use crate::settings::MemberSettings;
 
-/// The current address space, and those of the reloads before it.
-const MAX_SPACE_COUNT: usize = 5;
+/// The current address space, and those before it.
+pub const MAX_SPACE_COUNT: usize = 5;
 
 struct Space<F: AddressFamily> {
     /// Its part of each feed's ID.
     hash: u64,
     all: RangeSet<F::Address>,
     unused: RangeSet<F::Address>,
+}
+
+impl<F: AddressFamily> Space<F> {
+    fn new(address_space: &[IpNet], unused_space: &[IpNet]) -> Self {
+        let hash = FeedRecorder::new(address_space, unused_space).get_feed_id();
+        let create_set =
+            |prefixes: &[IpNet]| RangeSet::from_prefixes::<F>(prefixes.iter().copied(), |it| it);
+        let all = create_set(&[address_space, unused_space].concat());
+        Self { hash, all, unused: create_set(unused_space) }
+    }
 }
 
 /// The member's latest address spaces in one family, newest first.
@@ -31,14 +41,17 @@ impl<F: AddressFamily> SpaceHistory<F> {
         &mut self,
         MemberSettings { address_space, unused_space, .. }: &MemberSettings,
     ) {
-        let hash = FeedRecorder::new(address_space, unused_space).get_feed_id();
-        if self.0.front().is_none_or(|space| space.hash != hash) {
-            let create_set = |prefixes: &[IpNet]| {
-                RangeSet::from_prefixes::<F>(prefixes.iter().copied(), |it| it)
-            };
-            let all = create_set(&[&address_space[..], unused_space].concat());
+        let space = Space::new(address_space, unused_space);
+        if self.0.front().is_none_or(|it| it.hash != space.hash) {
             self.0.truncate(MAX_SPACE_COUNT - 1);
-            self.0.push_front(Space { hash, all, unused: create_set(unused_space) });
+            self.0.push_front(space);
+        }
+    }
+
+    pub fn add_earlier_space(&mut self, address_space: &[IpNet], unused_space: &[IpNet]) {
+        let space = Space::new(address_space, unused_space);
+        if self.0.len() < MAX_SPACE_COUNT && self.0.iter().all(|it| it.hash != space.hash) {
+            self.0.push_back(space);
         }
     }
 

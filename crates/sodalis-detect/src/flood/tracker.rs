@@ -14,6 +14,7 @@ use super::contacts::Contacts;
 use super::destinations::{
     Destinations, MAX_ATTRIBUTED_RISE, MAX_UNATTRIBUTED_RISE, SavedBaseline, Surges,
 };
+use super::feeds::FeedReturn;
 use super::light_senders::LightSenders;
 use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
@@ -123,12 +124,12 @@ impl<F: AddressFamily> FloodTracker<F> {
     }
 
     /// Adds the `observations` of a feed whose warm-up has ended `warm_epoch_count` epochs before the
-    /// end of the open epoch, and which `is_returning` if it has just had an outage.
+    /// end of the open epoch, and which has a `feed_return` if it has just had an outage.
     pub fn add_observations(
         &mut self,
         observations: &[FamilyObservation<F>],
         warm_epoch_count: u32,
-        is_returning: bool,
+        feed_return: Option<FeedReturn>,
         rules: &Rules,
     ) {
         self.finish_close(rules);
@@ -147,8 +148,8 @@ impl<F: AddressFamily> FloodTracker<F> {
             if !rules.has_baselines() {
                 rows.retain(plain::is_plain_row);
             }
-            if is_returning {
-                rows.iter_mut().for_each(FloodRow::set_returning);
+            if let Some(feed_return) = feed_return {
+                rows.iter_mut().for_each(|row| row.set_returning(feed_return));
             }
             self.destinations.add_rows(&rows, rules);
             for row in &rows {

@@ -1,6 +1,7 @@
 //! Reloads and restarts that give the same traffic another feed.
 
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 
 use rand::SeedableRng;
 use sodalis_detect::Counter;
@@ -158,5 +159,56 @@ fn outage_after_a_warm_up_does_not_add_traffic_that_the_baseline_has() {
         }
         let report = run_records(&mut member, create_light_traffic(520_000, &mut rng));
         assert!(!report.activity.flood_rates.is_empty());
+    }
+}
+
+/// Runs an epoch in which one exporter sends `packets_per_second` in each `flush_period`, beside another.
+fn run_flushes(
+    member: &mut Member,
+    (index, flush_period): (u32, u32),
+    packets_per_second: u32,
+    rng: &mut SeededRng,
+) -> bool {
+    add_separate_records(member, [create_server_data()]);
+    let rate = if index % flush_period == 0 { packets_per_second * flush_period } else { 0 };
+    let duration_millis = Some((flush_period - 1) * 12_000);
+    let records = create_light_traffic(rate / 4, rng).into_iter().map(|it| FlowRecord {
+        duration_millis,
+        sampling_interval: NonZeroU32::new(4000),
+        ..it
+    });
+    !member.run_epoch(records).report.activity.flood_rates.is_empty()
+}
+
+#[test]
+fn traffic_of_an_exporter_that_returns_from_an_outage_is_ordinary_and_a_flood_is_not() {
+    let mut rng = SeededRng::seed_from_u64(1);
+    for (rate, outage_length) in [(1_600_000, 24), (400_000, 60), (130_000, 168)] {
+        for (flush_period, flood_delay) in [(1, 0), (1, 40), (6, 42)] {
+            let (mut member, outage) = (create_noiseless_member(), 36..36 + outage_length);
+            let flood_index = outage.end + flood_delay;
+            for index in 0..=flood_index {
+                let rate = rate * u32::from(!outage.contains(&index))
+                    + 150_000 * u32::from(index == flood_index);
+                assert_eq!(
+                    run_flushes(&mut member, (index, flush_period), rate, &mut rng),
+                    index == flood_index,
+                    "outage={outage:?} flush_period={flush_period} rate={rate} index={index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn return_of_a_quiet_exporter_does_not_undo_the_fall_of_other_traffic() {
+    let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
+    for index in 0..=120 {
+        if index < 20 || index % 30 == 0 {
+            add_separate_records(&mut member, create_light_traffic(100, &mut rng));
+        }
+        let rate = [(20, 100_000), (120, 0), (121, 160_000)].iter().find(|it| index < it.0);
+        let report = run_records(&mut member, create_light_traffic(rate.unwrap().1, &mut rng));
+        assert_eq!(report.activity.flood_rates.is_empty(), index < 120, "index={index}");
     }
 }
