@@ -70,3 +70,4 @@ The starvation test's case of a two-hundredth of the cores, which 0.4.0 failed, 
 The two seeded tests in `transition_model.rs` had not failed, and were replaced by ones with the same checks for more consumers, transitions and faults. Their random sequences differ.
 The firewall bouncer's set may keep a ban that has timed out by the test's clock, because the kernel's clock does not follow its steps.
 An independent model read the later changes. It found the wait of `list_beyond_the_netlink_buffer…` as strict. In `voter_replacement.rs`, a wait of the set-up rose from 30 to 60 s, because voters without a log now wait 30 s for others; the assertions are the same.
+That expected failure is now one test for each severity, because the second never ran. Each accepts only violations of P8, and that of a two-hundredth tries up to 16 seeds. The extended sweep of outages is five tests with the same 2,000 runs.

@@ -45,7 +45,7 @@ The timeouts already had an allowance for the number of members. A measured *ove
 
 In the traced set-up, the old code collapsed even without a pause, and also beside only three busy loops. The new code published all members in under 4 s.
 After a pause of 16 s, the epoch that closed 5 s later was withheld without any member, and the next two were complete, after 6.6 s and 4.0 s. There were 8 elections in all.
-That first epoch is **open**: its seal probably ends at `max_seal_deadline_ms`, while the nodes still work on the uploads of the two before it.
+That first epoch was [another bug](overload-seals-without-members.md).
 
 With the finder's 130 members and one busy loop, on a busy machine, every epoch that closed over 10 s after a pause of 7, 16 or 43 s was complete within 5.8 s, in one run each.
 The old code got no result there even before the pause. 2,000 members have not been run again, on machines or in the simulation.
@@ -54,6 +54,8 @@ The old code got no result there even before the pause. 2,000 members have not b
 
 An independent model that tested the fix hung a node, or cut a gateway's paths, within 12 s of a CPU shortage. A gateway then needed up to 3.8 s to get around the fault, because two of its timeouts had the allowance, while the seal came after 3 s.
 The seal's deadline now grows by twice the group's allowance, up to `max_seal_deadline_ms`. A stopped gateway then delays a result by up to 3.2 s more. The test is `group_whose_overload_lengthens_the_timeouts_of_gateways_waits_that_much_longer`.
+
+A later review checked a group that reports a false allowance. A gateway limits it to 1.6 s and applies it only to that group, and a seal uses only the group's own. So it gains nothing that slow answers would not give it.
 
 ## Cost
 

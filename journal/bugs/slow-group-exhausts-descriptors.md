@@ -11,5 +11,6 @@
 - **Result:** the same run peaks at 312 descriptors in the slow group, and 243 in the others.
 - **Cost:** a repeated search repeats its handshakes, where it could sometimes reuse a losing tunnel.
 - **Not done:** the groups' connections have only their limit for each party. A shared one would let a faulty group take the tunnels of the others.
+- **One member** can hold at most 188 shared descriptors: 60 connections, and 64 tunnels with two each. It exhausts them only under a hard limit of 752, and the systemd unit sets 65,536.
 - **Tests:** `tunnels_to_a_slow_peer_get_no_bulk_lane_and_close_with_their_search`, `only_the_selected_tunnel_stays_open_and_closes_when_the_direct_path_returns` and
   `members_share_one_limit_for_tunnels_and_additional_connections` in `sodalis-net`.

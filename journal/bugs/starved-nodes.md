@@ -4,7 +4,7 @@
 
 - **Found by** the runs in [overload](../overload.md#p8-beside-busy-loops).
 - **Cause:** a round trip between starved voters exceeds `election_timeout_ms`. The leader's lease has then ended before it is confirmed, so nothing is committed, not even a failure.
-- **Test:** `nodes_with_a_twentieth_or_a_hundredth_of_their_cores_meet_the_result_deadline` in `sodalis-simulation/tests/limits.rs`. A two-hundredth passed when the fix was written, but took 31.8 s after unrelated changes had altered the run. It is an expected failure again, with a thousandth.
+- **Test:** `nodes_with_a_twentieth_or_a_hundredth_of_their_cores_meet_the_result_deadline` in `sodalis-simulation/tests/limits.rs`. A two-hundredth passed when the fix was written, but took 31.8 s after unrelated changes had altered the run. It is an expected failure again, and so is a thousandth.
   `first_epoch_to_close_after_starvation_is_published` in `readiness.rs` passes, for 50, 200 and 2,000 competitors. The scenario `starvation`
   draws the groups, the severity and the duration.
 

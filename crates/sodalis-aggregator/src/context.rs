@@ -21,7 +21,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::observations::{
-    DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, RetiringOperators, VoterClocks,
+    DiskProbe, EvaluationProgress, Liveness, OwnSpeed, Probes, RetiringOperators, UploadLog,
+    VoterClocks,
 };
 use crate::replicated_state::ReplicatedState;
 use crate::ticks::TickClock;
@@ -49,6 +50,7 @@ pub struct NodeContext {
     pub speed: OwnSpeed,
     pub disk_probe: DiskProbe,
     pub progress: EvaluationProgress,
+    pub uploads: UploadLog,
     /// When this node's ledger last grew, or the node started.
     pub ledger_progress_time: Mutex<Option<Instant>>,
 }

@@ -8,7 +8,6 @@ use sodalis_consensus::{Replica, ReplicaConfig};
 use sodalis_host::Host;
 use sodalis_ledger::{Ledger, SharedHistory};
 use sodalis_net::time::{TimeEstimator, TimeRole};
-use sodalis_net::timeouts::compute_load_allowance;
 use sodalis_net::{CallError, Client, Router};
 use sodalis_protocol::epoch::GroupState;
 use sodalis_protocol::liveness::LivenessView;
@@ -17,7 +16,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::context::NodeContext;
-use crate::control::{found_when_available, start_control_plane};
+use crate::control::{compute_election_allowance, found_when_available, start_control_plane};
 use crate::evaluation::{Evaluation, SessionId, start_evaluation};
 use crate::ingest::start_ingest;
 use crate::observations::Liveness;
@@ -63,9 +62,7 @@ impl Node {
         ledger.bound_trust_clock(&client, &consortium.borrow());
         ledger.add_routes(router);
         let initial_state = ReplicatedState(GroupState::new(consortium.borrow().get_genesis()));
-        // Heartbeats wait behind the uploads in the nodes' links.
-        replica.timeouts.election +=
-            compute_load_allowance(consortium.borrow().get_latest().members.len()) / 2;
+        replica.timeouts.election += compute_election_allowance(&consortium.borrow());
         let replica =
             Replica::start_raft(host.clone(), client.clone(), router, replica, initial_state)?;
         let liveness = Liveness::new(consortium.borrow().get_groups());
@@ -88,6 +85,7 @@ impl Node {
             speed: Default::default(),
             disk_probe: Default::default(),
             progress: Default::default(),
+            uploads: Default::default(),
             ledger_progress_time: Default::default(),
         });
         let mut tasks = JoinSet::new();

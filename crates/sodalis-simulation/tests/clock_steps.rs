@@ -396,3 +396,15 @@ fn group_that_returns_to_a_running_one_fails_the_epochs_of_its_outage_at_once() 
         epoch + 3..epoch + 5
     });
 }
+
+/// An open defect. A gateway sees the same if both of its own clocks have stopped before the close.
+#[test]
+#[should_panic(expected = "as partial")]
+fn step_of_two_groups_clocks_just_after_a_close_marks_no_member_in_the_closed_epoch() {
+    check_cluster(5, async |cluster| {
+        let epoch = cluster.get_current_epoch();
+        cluster.sleep_until_offset(1).await;
+        set_clock_offset(cluster, &[], 500);
+        epoch..epoch + 1
+    });
+}

@@ -13,8 +13,8 @@ use sodalis_simulation::world::run_simulation;
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 
 /// Returns the violations of P8 while each node's threads share their cores with `competitor_count` others.
-fn run_starved_nodes(competitor_count: u32) -> Vec<String> {
-    let report = run_simulation(0, async |world| {
+fn run_starved_nodes(competitor_count: u32, seed: u64) -> Vec<String> {
+    let report = run_simulation(seed, async |world| {
         let (shape, options) = (ClusterShape::SMALLEST, ClusterOptions::default());
         let cluster = Cluster::start_with_capacity(&world, shape, options);
         cluster.wait_for_result(FIRST_EPOCH).await;
@@ -32,21 +32,32 @@ fn run_starved_nodes(competitor_count: u32) -> Vec<String> {
 fn nodes_with_a_twentieth_or_a_hundredth_of_their_cores_meet_the_result_deadline() {
     for competitor_count in [20, 100] {
         assert_eq!(
-            run_starved_nodes(competitor_count),
+            run_starved_nodes(competitor_count, 0),
             [""; 0],
             "competitor_count={competitor_count}"
         );
     }
 }
 
-/// Known issue: a two-hundredth misses the deadline by seconds in some runs. With a thousandth, a round trip
-/// exceeds the election timeout with its whole overload allowance.
+/// Fails with another message for any violation but that of the result deadline.
+fn assert_result_deadline(competitor_count: u32, seed: u64) {
+    let violations = run_starved_nodes(competitor_count, seed);
+    assert!(violations.iter().all(|it| it.starts_with("P8")), "other violations: {violations:?}");
+    assert!(violations.is_empty(), "the result deadline is missed: {violations:?}");
+}
+
+/// Known issue: some runs miss the deadline by seconds.
 #[test]
-#[should_panic(expected = "P8")]
-fn nodes_with_a_two_hundredth_of_their_cores_or_less_meet_the_result_deadline() {
-    for competitor_count in [200, 1_000] {
-        assert_eq!(run_starved_nodes(competitor_count), [""; 0]);
-    }
+#[should_panic(expected = "the result deadline is missed")]
+fn nodes_with_a_two_hundredth_of_their_cores_meet_the_result_deadline() {
+    (0..16).for_each(|seed| assert_result_deadline(200, seed));
+}
+
+/// Known issue: a round trip exceeds the election timeout with its whole overload allowance.
+#[test]
+#[should_panic(expected = "the result deadline is missed")]
+fn nodes_with_a_thousandth_of_their_cores_meet_the_result_deadline() {
+    assert_result_deadline(1_000, 0);
 }
 
 /// The responses cannot tell this from a right wall clock and delayed requests.

@@ -62,6 +62,7 @@ fn run_outage(outage: Outage) -> Vec<String> {
             world.report_violation("outage", format_args!("epoch {last_epoch} has no result"));
         }
     });
+    println!("{outage:?}: {:?}", report.violations);
     report.violations.into_iter().map(|violation| format!("{outage:?}: {violation}")).collect()
 }
 
@@ -90,6 +91,12 @@ fn outage_of_two_groups_leaves_out_no_member() {
 #[test]
 fn pause_of_all_groups_leaves_out_no_member() {
     check_outages(GroupSet::FOUR, &[A, B, C, D], &FAULTS[1..2], &[9_900, 2_900, 13_500]);
+}
+
+/// The gap between the groups' reports is then too short to count as an outage.
+#[test]
+fn short_isolation_of_all_nodes_during_the_uploads_leaves_out_no_member() {
+    check_outages(GroupSet::FOUR, &[A, B, C, D], &FAULTS[3..], &[1_102, 1_503, 1_904, 1_704]);
 }
 
 #[test]
@@ -265,18 +272,37 @@ fn stopped_gateway_fails_no_epoch_when_one_of_three_groups_restarts() {
     });
 }
 
-#[test]
-#[ignore = "extended: 2,000 runs"]
-fn outages_that_end_at_any_instant_leave_out_no_member() {
+fn check_every_instant(groups: GroupSet, lost_groups: &'static [GroupId]) {
     let ends_millis = Vec::from_iter((0..100).map(|index| 300 + 401 * index));
-    let cases: [(_, &[_]); 5] = [
-        (GroupSet::FOUR, &[C, D]),
-        (GroupSet::FOUR, &[A, B, C, D]),
-        (GroupSet::THREE, &[C]),
-        (GroupSet::THREE, &[B, C]),
-        (GroupSet::THREE, &[A, B, C]),
-    ];
-    for (groups, lost_groups) in cases {
-        check_outages(groups, lost_groups, &FAULTS, &ends_millis);
-    }
+    check_outages(groups, lost_groups, &FAULTS, &ends_millis);
+}
+
+#[test]
+#[ignore = "extended: 400 runs"]
+fn outages_of_two_of_four_groups_that_end_at_any_instant_leave_out_no_member() {
+    check_every_instant(GroupSet::FOUR, &[C, D]);
+}
+
+#[test]
+#[ignore = "extended: 400 runs"]
+fn outages_of_all_four_groups_that_end_at_any_instant_leave_out_no_member() {
+    check_every_instant(GroupSet::FOUR, &[A, B, C, D]);
+}
+
+#[test]
+#[ignore = "extended: 400 runs"]
+fn outages_of_one_of_three_groups_that_end_at_any_instant_leave_out_no_member() {
+    check_every_instant(GroupSet::THREE, &[C]);
+}
+
+#[test]
+#[ignore = "extended: 400 runs"]
+fn outages_of_two_of_three_groups_that_end_at_any_instant_leave_out_no_member() {
+    check_every_instant(GroupSet::THREE, &[B, C]);
+}
+
+#[test]
+#[ignore = "extended: 400 runs"]
+fn outages_of_all_three_groups_that_end_at_any_instant_leave_out_no_member() {
+    check_every_instant(GroupSet::THREE, &[A, B, C]);
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use sodalis_protocol::GroupSet;
 use sodalis_protocol::testing::TestConsortium;
+use sodalis_protocol::{Epoch, GroupId, GroupSet};
 use sodalis_simulation::cluster::{Cluster, ClusterShape};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::{Capacity, run_simulation};
@@ -19,6 +19,11 @@ struct Load {
 /// Pauses all nodes once. The epoch before that must be complete, and so must those that close
 /// afterwards.
 fn check_recovery(load: Load, pause: Duration) {
+    check_pause(load, pause, async |cluster, epoch| cluster.check_promises(epoch..epoch + 3).await);
+}
+
+/// `check` gets the first epoch that closes after the pause.
+fn check_pause(load: Load, pause: Duration, check: impl AsyncFnOnce(&Cluster, Epoch)) {
     let report = run_simulation(0, async |world| {
         world.set_groups(GroupSet::FOUR);
         let message_cpu_time = Duration::from_micros(load.message_cpu_micros);
@@ -34,8 +39,8 @@ fn check_recovery(load: Load, pause: Duration) {
         cluster.check_promises(epoch..epoch + 1).await;
         cluster.sleep_until_offset(-1_000).await;
         join_all(nodes.iter().map(|node| Fault::Pause.inject_into(node, pause))).await;
-        let epoch = cluster.get_current_epoch();
-        cluster.check_promises(epoch..epoch + 3).await;
+        check(&cluster, cluster.get_current_epoch()).await;
+        cluster.check_no_member_is_omitted();
     });
     assert_eq!(report.violations, [""; 0]);
 }
@@ -54,4 +59,38 @@ fn overload_of_many_members_ends_after_a_pause_of_any_length() {
         let load = Load { member_count: 70, message_cpu_micros: 130, competitor_count: 7 };
         check_recovery(load, Duration::from_secs(pause_seconds));
     }
+}
+
+#[test]
+fn backlog_that_outlasts_the_maximum_seal_deadline_leaves_out_no_member() {
+    let load = Load { member_count: 12, message_cpu_micros: 700, competitor_count: 7 };
+    check_pause(load, Duration::from_secs(16), async |cluster, epoch| {
+        cluster.wait_for_result(epoch + 2).await;
+    });
+}
+
+/// The new members never start their gateways.
+#[test]
+fn election_timeout_grows_with_the_members_without_a_restart() {
+    let report = run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+        let consortium = cluster.get_consortium();
+        let mut successor = consortium.get_latest().create_successor(cluster.get_current_epoch());
+        successor.members.clone_from(&TestConsortium::new(900).consortium.get_latest().members);
+        cluster.record_version(successor).await;
+        cluster.sleep_until_offset(5_000).await;
+        let leader = cluster.find_leader(GroupId::A).unwrap();
+        let check_followers = async {
+            tokio::time::sleep(Duration::from_millis(690)).await;
+            let followers = cluster.nodes.a.iter().filter(|it| it.address != leader.address);
+            let mut followers = followers.filter_map(|it| cluster.find_node(it));
+            assert!(!followers.any(|it| it.is_leader()), "a stall of 0.7 s has caused an election");
+        };
+        tokio::join!(
+            Fault::Pause.inject_into(&leader, Duration::from_millis(700)),
+            check_followers
+        );
+    });
+    assert_eq!(report.violations, [""; 0]);
 }

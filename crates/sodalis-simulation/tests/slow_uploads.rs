@@ -89,11 +89,50 @@ fn uploads_that_outlast_the_seal_deadline_leave_out_no_member() {
     assert_eq!(violations.collect::<Vec<_>>(), [""; 0]);
 }
 
-/// An open defect. The nodes' links need over 10 s for all uploads.
+/// The nodes' links need over 10 s for all uploads.
 #[test]
-#[should_panic(expected = "leaves out")]
 fn uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member() {
     assert_eq!(list_violations_at_link_rate(70.0), [""; 0]);
+}
+
+/// Runs `test` on 12 members, with `link_rate` Mbit/s at each node. Every epoch must have all of them or fail.
+fn check_slow_links(groups: GroupSet, link_rate: f64, test: impl AsyncFnOnce(&Cluster)) {
+    let report = run_simulation(0, async |world| {
+        world.set_groups(groups);
+        let shape = ClusterShape { member_count: 12, ..ClusterShape::SMALLEST };
+        let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
+        let cluster = Cluster::start_with_capacity(&world, shape, options);
+        for node in cluster.nodes.iter_values().flatten() {
+            node.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
+        }
+        test(&cluster).await;
+        cluster.check_no_member_is_omitted();
+    });
+    assert_eq!(report.violations, [""; 0], "link_rate={link_rate}");
+}
+
+#[test]
+fn links_that_need_over_an_epoch_for_the_uploads_carry_every_second_epoch() {
+    check_slow_links(GroupSet::THREE, 28.0, async |cluster| {
+        let epochs = TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 4;
+        cluster.wait_for_result(epochs.end).await;
+        cluster.check_progress(epochs.clone(), 2);
+        cluster.check_latency(epochs);
+    });
+}
+
+#[test]
+fn loss_of_a_primary_during_long_uploads_leaves_out_no_member() {
+    [2_000, 3_000, 4_000].into_par_iter().for_each(|offset_millis| {
+        check_slow_links(GroupSet::FOUR, 44.0, async |cluster| {
+            cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+            let epoch = cluster.get_current_epoch();
+            cluster.sleep_until_offset(offset_millis).await;
+            cluster.nodes.b.iter().for_each(|node| node.kill_process());
+            cluster.wait_for_result(epoch + 1).await;
+            cluster.check_latency(epoch..epoch + 2);
+        });
+    });
 }
 
 /// A leader's short restart changes no roster, so only a report of its missing shards gets them sent again.

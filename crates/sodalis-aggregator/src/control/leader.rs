@@ -122,6 +122,7 @@ async fn propose_records(
             .map(|unix_millis| (unix_millis, context.find_consortium_millis().unwrap_or(0)));
         let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
         let ended_intervals = context.liveness.list_ended_intervals();
+        let uploading_members = context.uploads.get_members();
         let planner = Planner {
             group: context.group,
             consortium: &consortium,
@@ -130,6 +131,7 @@ async fn propose_records(
             unix_millis: times.map_or(0, |(_, consortium_millis)| consortium_millis),
             leadership_millis: clock.compute_age(scaled_election_time).as_millis() as u64,
             arrivals: &arrivals,
+            uploading_members: &uploading_members,
             catch_up_millis,
             overload_allowance_millis: context.get_group_overload_allowance().as_millis() as u64,
             queue: &EvaluationQueue::new(),

@@ -36,6 +36,7 @@ pub use administration::{ChangeNodes, ListDegradedPaths, SetMaintenance};
 pub use clock_polls::GetWallTime;
 pub use founding::{FoundGroup, found_when_available};
 pub use ledger_sync::PublishEntries;
+pub use overload::compute_election_allowance;
 pub use recovery::{AcceptCheckpoint, ApplyCheckpoint, BeginRecovery, ProposeCheckpoint};
 
 use crate::context::NodeContext;

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sodalis_net::timeouts::MAX_OVERLOAD_ALLOWANCE;
-use sodalis_protocol::GroupSet;
+use sodalis_net::timeouts::{MAX_OVERLOAD_ALLOWANCE, compute_load_allowance};
+use sodalis_protocol::{Consortium, GroupSet};
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
@@ -53,8 +53,17 @@ impl AllowanceEstimator {
     }
 }
 
+/// Returns what the number of members adds to the election timeout, because heartbeats wait behind the
+/// uploads in the nodes' links.
+pub fn compute_election_allowance(consortium: &Consortium) -> Duration {
+    compute_load_allowance(consortium.get_latest().members.len()) / 2
+}
+
 pub async fn measure_overload(context: Arc<NodeContext>) {
     let mut estimator = AllowanceEstimator::default();
+    // Raft's configuration has this one. Its clock adds the allowance for the members that join later.
+    let initial_allowance = compute_election_allowance(&context.get_consortium());
+    let mut clock_allowance = Duration::ZERO;
     loop {
         let is_idle = context.compute_time_until_close() > IDLE_SAMPLE_INTERVAL
             && estimator.delays.iter().all(|delay| *delay <= TOLERATED_DELAY);
@@ -63,6 +72,12 @@ pub async fn measure_overload(context: Arc<NodeContext>) {
         context.client.wait_for_member_thread().await;
         let own_allowance = estimator.add_delay(due_time.elapsed());
         apply_allowance(&context, own_allowance);
+        let allowance = context.get_overload_allowance()
+            + compute_election_allowance(&context.get_consortium())
+                .saturating_sub(initial_allowance);
+        if std::mem::replace(&mut clock_allowance, allowance) != allowance {
+            context.replica.get_clock().set_overload_allowance(allowance);
+        }
     }
 }
 
@@ -77,7 +92,6 @@ fn apply_allowance(context: &NodeContext, own_allowance: Duration) {
         return;
     }
     GroupSet::FOUR.into_iter().for_each(|it| context.client.set_overload_allowance(it, allowance));
-    context.replica.get_clock().set_overload_allowance(allowance);
     if previous_allowance.is_zero() {
         tracing::warn!("this node or its group lacks CPU time; lengthening the timeouts");
     } else if allowance.is_zero() {

@@ -125,6 +125,7 @@ impl Ingest {
             check;
         let (shares, member) = (self.store.get_epoch_shares(header.epoch), &header.member);
         let header_time = shares.insert_header(submission_id, &header);
+        self.context.uploads.record_header(&header, &self.context.replica.get_state());
         let arrivals = shares.wait_for_shards(member, submission_id, &shards);
         let wait_duration = self.compute_shard_wait(header.epoch, header_time, waited_millis);
         let Ok(arrived) = timeout(wait_duration, arrivals).await else {

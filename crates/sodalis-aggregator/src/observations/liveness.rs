@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sodalis_net::timeouts::{CONTACT_TIMEOUT, REPORT_LIFETIME};
+use sodalis_net::timeouts::{
+    CONTACT_TIMEOUT, IDLE_REPORT_INTERVAL, PROBE_INTERVAL, REPORT_LIFETIME,
+};
 use sodalis_protocol::epoch::{ContactDuration, ContactDurations, WorkingInterval};
 use sodalis_protocol::liveness::{
     GroupReport, GroupReports, LivenessView, MAX_DELAY_COUNT, find_second_highest,
@@ -35,6 +37,8 @@ struct Contact {
     start_time: Instant,
     /// Of the first report after this group's last suspicion of the sender.
     working_start_time: Option<Instant>,
+    /// Of the first report after the last one that was overdue by the schedule around a close.
+    steady_start_time: Instant,
     /// When the next report is overdue.
     expiry_time: Instant,
     /// The latest intervals in which the sender worked before `working_start_time`, also before a gap.
@@ -102,6 +106,7 @@ impl Liveness {
             let contact = contacts.get(&group).filter(|it| Instant::now() < it.expiry_time);
             contact.map_or_else(ContactDuration::default, |contact| ContactDuration {
                 reporting_millis: get_millis(contact.start_time),
+                steady_millis: get_millis(contact.steady_start_time),
                 working_millis: contact.working_start_time.map_or(0, get_millis),
             })
         })
@@ -128,12 +133,16 @@ impl Liveness {
         let contact = contacts.entry(group).or_insert_with(|| Contact {
             start_time: now,
             working_start_time: None,
+            steady_start_time: now,
             expiry_time: now,
             ended_intervals: VecDeque::new(),
         });
         let has_gap = now >= contact.expiry_time;
         if has_gap {
             contact.start_time = now;
+        }
+        if now + (IDLE_REPORT_INTERVAL - PROBE_INTERVAL) >= contact.expiry_time {
+            contact.steady_start_time = now;
         }
         if has_gap || is_suspected {
             contact.end_working_interval();

@@ -7,6 +7,7 @@ mod probes;
 mod progress;
 mod retirement;
 mod speed;
+mod uploads;
 mod voter_clocks;
 
 pub use disk_probe::{DiskError, DiskProbe};
@@ -15,4 +16,5 @@ pub use probes::{NodeCondition, Probes};
 pub use progress::EvaluationProgress;
 pub use retirement::RetiringOperators;
 pub use speed::OwnSpeed;
+pub use uploads::UploadLog;
 pub use voter_clocks::VoterClocks;

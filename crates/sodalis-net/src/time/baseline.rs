@@ -28,9 +28,10 @@ impl Baseline {
         self.get_unix_millis().saturating_add(self.get_drift_millis())
     }
 
-    /// Returns whether a group that reports `unix_millis` has had no step since the baseline.
-    pub fn agrees_with(&self, unix_millis: u64) -> bool {
-        unix_millis.abs_diff(self.get_unix_millis())
+    /// Returns whether a group whose time is within `min..=max` can have had no step since the baseline.
+    pub fn agrees_with(&self, [min, max]: [u64; 2]) -> bool {
+        let unix_millis = self.get_unix_millis();
+        unix_millis.max(min).min(max).abs_diff(unix_millis)
             <= MAX_WALL_ERROR_MILLIS + self.get_drift_millis()
     }
 

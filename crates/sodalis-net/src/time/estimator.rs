@@ -63,7 +63,7 @@ pub struct TimeEstimator {
     samples: BTreeMap<Party, ClockSample>,
     /// The samples that no longer count. Each still narrows the next response of its source.
     expired_samples: BTreeMap<Party, ClockSample>,
-    /// The estimate from before the steps that a running group has not followed.
+    /// The estimate from before the steps that some group has not reported.
     baseline: Option<Baseline>,
     /// The groups whose last report agreed with their own confirmed estimate.
     confirmed_groups: GroupSet,
@@ -276,9 +276,9 @@ impl TimeEstimator {
     /// The ledger follows the estimates, so it confirms such steps only if it is ahead of this one.
     fn exceeds_baseline(&mut self, millis: u64, ledger: LedgerTime) -> bool {
         let estimate_millis = self.get_unix_millis();
+        // A group that answers late, or not at all, has not shown a step.
         let has_witness = |baseline: &Baseline| {
-            let mut recent = self.samples.values().filter(|it| is_recent(it));
-            recent.any(|sample| baseline.agrees_with(sample.get_midpoint_millis()))
+            self.samples.values().any(|it| baseline.agrees_with(it.bounds.get_millis_range()))
         };
         let baseline = (self.baseline)
             .filter(|it| has_witness(it) && !it.has_drifted_to(estimate_millis))

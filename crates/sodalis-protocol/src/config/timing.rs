@@ -26,7 +26,8 @@ pub struct Timing {
     pub upload_offset_ms: u64,
     /// A group stops waiting for submissions at this offset.
     pub seal_deadline_ms: u64,
-    /// The limit to which a leader change or many missing members extend `seal_deadline_ms`.
+    /// The limit to which a leader change or many missing members extend `seal_deadline_ms`. Only an
+    /// outage or an overload extends it further.
     pub max_seal_deadline_ms: u64,
     /// The deadline for a group's endorsement. Without a result by then, it endorses an abort.
     pub vote_deadline_ms: u64,

@@ -15,6 +15,8 @@ pub struct ContactDuration {
     pub reporting_millis: u64,
     /// Most of its voters have also answered, and have been ready.
     pub working_millis: u64,
+    /// Its reports have arrived as often as they do around a close.
+    pub steady_millis: u64,
 }
 
 pub type ContactDurations = PerGroup<ContactDuration>;

@@ -189,6 +189,9 @@ impl<'a> OutcomeRules<'a> {
         if lacks_quorum || planner.is_past_endorsement_deadline(epoch) {
             return Some(LocalEndorsement::Abort(AbortReason::Timeout));
         }
+        if planner.are_uploads_shed(epoch, open) {
+            return Some(LocalEndorsement::Abort(AbortReason::Overload));
+        }
         if !open.find_decided_manifest()?.is_evaluated(planner.consortium) {
             let value =
                 Value::Result { manifest_hash: open.decided_manifest_hash?, body_hash: None };

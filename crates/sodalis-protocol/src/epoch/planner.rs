@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{
     ArrivalsByEpoch, ContactDurations, EpochState, EvaluationQueue, GroupState, MissingBodies,
-    Record, StatementStore, ViewTimers, WorkingInterval,
+    Record, StatementStore, UploadingMembers, ViewTimers, WorkingInterval,
 };
 use crate::config::Tenure;
 use crate::ledger::{Entry, Outcome};
@@ -28,6 +28,7 @@ pub struct Planner<'a> {
     pub leadership_millis: u64,
     /// The [`Plan::arrivals`] of this leader's last plan.
     pub arrivals: &'a ArrivalsByEpoch,
+    pub uploading_members: &'a UploadingMembers,
     /// By how much a gateway's timeouts for this group are longer, because most of its voters lack CPU time.
     pub overload_allowance_millis: u64,
     /// The [`Plan::catch_up_millis`] of this leader's last plan.

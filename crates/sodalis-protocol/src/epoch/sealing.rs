@@ -2,7 +2,8 @@
 //!
 //! Every input is from the group's own log, so no other group can shorten the wait for a member.
 //! The exception is a member that two other groups have sealed, which this group's seal then lists too.
-//! An outage of two groups lengthens the wait, and the epoch fails if that passes its endorsement deadline.
+//! An outage of two groups or an overload lengthens the wait, and the epoch fails if that passes its
+//! endorsement deadline.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +22,8 @@ use crate::{
 const STRAGGLER_MISS_COUNT: usize = 2;
 /// A new leader waits for `seal_deadline_ms` divided by this, while nodes repeat their `Accept`s.
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
-/// Uploads are still arriving while their last event is younger than `seal_deadline_ms` divided by this.
+/// Uploads are still arriving while their last event is younger than `seal_deadline_ms` divided by this, or
+/// than that share of the time that most of them have taken.
 const ARRIVAL_GAP_DIVISOR: u64 = 4;
 /// Arrivals extend the wait only to this multiple of the time that the backlog took. Otherwise a few
 /// members could hold every seal until `max_seal_deadline_ms`, by delivering one after the other.
@@ -202,6 +204,18 @@ impl Planner<'_> {
             && !self.has_all_other_seals(epoch)
     }
 
+    /// Returns whether the reports of two groups have paused since the close, and within `seal_deadline_ms`.
+    /// The uploads may have paused too, and TCP then waits about as long again before it retransmits.
+    fn follows_short_outage(&self, epoch: Epoch) -> bool {
+        let configuration = self.consortium.get_configuration(epoch);
+        let window_millis =
+            self.get_millis_since_close(epoch).min(configuration.timing.seal_deadline_ms);
+        let has_paused =
+            |group: &GroupId| self.contact_durations[*group].steady_millis < window_millis;
+        self.list_other_groups(epoch).into_iter().filter(has_paused).count()
+            >= configuration.get_quorums().one_honest
+    }
+
     /// Among three groups, the manifest has both other seals, of which one has had its whole wait.
     fn has_all_other_seals(&self, epoch: Epoch) -> bool {
         let has_sealed = |group| self.find_seal(epoch, group).is_some();
@@ -281,6 +295,23 @@ impl Planner<'_> {
         };
         arrivals.observe_counts(counts, elapsed_ms);
 
+        let is_awaited = |name: &&Name| has_backlog || !self.state.is_straggler(epoch, name);
+        let awaited = Vec::from_iter(missing.filter(is_awaited));
+        let is_overdue = elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage;
+        // A logical clock does not advance while the group waits.
+        let can_extend = timing.clock == ClockKind::System && !self.has_all_other_seals(epoch);
+        let is_majority_delayed = self.is_majority_delayed(epoch, &awaited, certified.len());
+        if is_majority_delayed {
+            arrivals.majority_millis = elapsed_ms;
+        }
+        // Members that recently delivered are not slow themselves, if most others needed long too.
+        let was_counted = |name: &&Name| recent.iter().any(|it| it.uploaded.contains(name));
+        let has_loaded_backlog = arrivals.majority_millis >= timing.seal_deadline_ms
+            && self.count_uploads(epoch, awaited.iter().copied().filter(was_counted))
+                > get_tolerated_count(configuration.members.len());
+        arrivals.is_overloaded =
+            is_overdue && can_extend && (is_majority_delayed || has_loaded_backlog);
+
         // The previous seal decides who is expected. A fenced group makes none.
         let has_ended = |epoch: &Epoch| self.state.is_sealed(*epoch) || self.is_fenced(*epoch);
         let Some(previous) = epoch.get_previous().filter(has_ended) else {
@@ -292,37 +323,76 @@ impl Planner<'_> {
         if self.may_have_closed_beyond_window(epoch, open) {
             return false;
         }
-        if elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage {
-            return true;
+        if is_overdue {
+            let is_arriving = elapsed_ms < MAX_BACKLOG_FACTOR * arrivals.backlog_end_millis
+                && self.expects_arrival(epoch, open, &awaited, arrivals);
+            return !(arrivals.is_overloaded || can_extend && is_arriving);
         }
-        if has_backlog {
-            return false;
-        }
-        let mut awaited = missing.filter(|name| !self.state.is_straggler(epoch, name)).peekable();
-        if follows_outage && awaited.peek().is_some() {
+        let is_interrupted = follows_outage || self.follows_short_outage(epoch);
+        if has_backlog || is_interrupted && !awaited.is_empty() {
             return false;
         }
         let is_expectation_reliable =
             self.state.find_participation(previous).is_some_and(|known| {
                 known.is_complete && known.uploaded.len() >= configuration.min_contributors
             });
-        if has_enough_contributors && is_expectation_reliable && awaited.peek().is_none() {
+        if has_enough_contributors && is_expectation_reliable && awaited.is_empty() {
             return true;
         }
-        let deadline_ms =
-            timing.seal_deadline_ms + ALLOWANCE_FACTOR * self.overload_allowance_millis;
-        if elapsed_ms < deadline_ms
-            || self.leadership_millis < timing.seal_deadline_ms / NEW_LEADER_DELAY_DIVISOR
-        {
-            return false;
-        }
-        // Overloaded links and slow nodes are no fault of the last members.
-        let Arrivals { last_event_millis, backlog_end_millis, .. } = *arrivals;
-        let gap_ms = timing.seal_deadline_ms / ARRIVAL_GAP_DIVISOR;
+        elapsed_ms >= self.get_seal_deadline_millis(epoch)
+            && self.leadership_millis >= timing.seal_deadline_ms / NEW_LEADER_DELAY_DIVISOR
+            && !self.expects_arrival(epoch, open, &awaited, arrivals)
+    }
+
+    fn get_seal_deadline_millis(&self, epoch: Epoch) -> u64 {
+        self.consortium.get_configuration(epoch).timing.seal_deadline_ms
+            + ALLOWANCE_FACTOR * self.overload_allowance_millis
+    }
+
+    /// Returns how many of `members` are known to have started their uploads.
+    fn count_uploads<'n>(&self, epoch: Epoch, members: impl Iterator<Item = &'n Name>) -> usize {
+        let uploading = self.uploading_members.get(&epoch);
+        members.filter(|&name| uploading.is_some_and(|it| it.contains(name))).count()
+    }
+
+    /// Returns whether the uploads of most running members are incomplete, which no fault of one member or
+    /// of one group explains. Uploads that share a full link all end at about the same time.
+    fn is_majority_delayed(&self, epoch: Epoch, awaited: &[&Name], certified_count: usize) -> bool {
+        // A group that lacks CPU time may not even have read the headers.
+        let is_starved = self.overload_allowance_millis > 0 && certified_count == 0;
+        let delayed_count = if is_starved {
+            awaited.len()
+        } else {
+            self.count_uploads(epoch, awaited.iter().copied())
+        };
+        let member_count = self.consortium.get_configuration(epoch).members.len();
+        delayed_count > certified_count.max(get_tolerated_count(member_count))
+    }
+
+    /// Returns whether the certificate of one of `awaited` may be next in a backlog that is still shrinking.
+    /// Overloaded links and slow nodes are no fault of the last members.
+    fn expects_arrival(
+        &self,
+        epoch: Epoch,
+        open: &EpochState,
+        awaited: &[&Name],
+        arrivals: &Arrivals,
+    ) -> bool {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        let elapsed_ms = self.get_millis_since_close(epoch);
+        let Arrivals { last_event_millis, backlog_end_millis, majority_millis, .. } = *arrivals;
+        let gap_ms = timing.seal_deadline_ms.max(majority_millis) / ARRIVAL_GAP_DIVISOR
+            + ALLOWANCE_FACTOR * self.overload_allowance_millis;
         let is_arriving = last_event_millis.is_some_and(|millis| elapsed_ms < millis + gap_ms)
             && elapsed_ms < MAX_BACKLOG_FACTOR * backlog_end_millis;
+        let deadline_ms = self.get_seal_deadline_millis(epoch);
         let awaits_spare = !self.needs_all_groups(epoch)
             && elapsed_ms < deadline_ms.max(backlog_end_millis) + CERTIFICATE_TIMEOUT_MILLIS;
-        !awaited.any(|name| is_arriving || awaits_spare && open.accepted.contains_key(name))
+        // The last uploads can end together, after a pause that grows with the load. One member cannot use it.
+        let are_uploads_running = self.count_uploads(epoch, awaited.iter().copied()) > 1
+            && elapsed_ms < backlog_end_millis.max(majority_millis) + majority_millis;
+        let is_next =
+            |name: &&Name| is_arriving || awaits_spare && open.accepted.contains_key(name);
+        are_uploads_running || awaited.iter().any(is_next)
     }
 }

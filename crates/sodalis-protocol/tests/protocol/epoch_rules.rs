@@ -124,6 +124,23 @@ fn epoch_with_a_late_manifest_is_shed_only_behind_a_long_evaluation_that_times_o
     }
 }
 
+/// Each manifest takes 6 s, so no epoch waits 5 s for the slot.
+#[test]
+fn epoch_is_shed_behind_an_evaluation_that_started_at_its_predecessors_deadline_and_times_out() {
+    let mut groups = create_accepting_groups(1);
+    assert_eq!(list_evaluated_indexes(&mut groups, 6_000), [0]);
+    for (index, expected) in [(1, [1].as_slice()), (2, &[])] {
+        groups.iter_mut().for_each(|group| group.certify_members(FIRST + index, 0..20));
+        for offset_millis in [6_000, 9_600] {
+            let evaluated = list_evaluated_indexes(&mut groups, 10_000 * index + offset_millis);
+            assert_eq!(evaluated, [index - 1]);
+        }
+        assert_eq!(list_evaluated_indexes(&mut groups, 10_000 * index + 10_000), expected);
+    }
+    let expected = [AbortReason::Timeout, AbortReason::Timeout, AbortReason::Overload];
+    assert_eq!(list_failure_reasons(&groups[0]), expected.map(Some));
+}
+
 #[test]
 fn outage_of_one_group_does_not_count_as_overload() {
     for (is_evaluation_started, end_millis) in [(true, 18_400), (false, 18_400), (true, 27_000)] {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use sodalis_protocol::epoch::{
     ArrivalsByEpoch, ContactDuration, EvaluationQueue, GroupState, Planner, Record, StatementError,
-    StatementReceipt, StatementSet, StatementSigner, StatementStore, ViewTimers,
+    StatementReceipt, StatementSet, StatementSigner, StatementStore, UploadingMembers, ViewTimers,
 };
 use sodalis_protocol::ledger::{Entry, Manifest};
 use sodalis_protocol::rpc::encode_value;
@@ -34,6 +34,7 @@ pub fn create_default_planner<'a>(
         unix_millis: 0,
         leadership_millis: 0,
         arrivals: const { &ArrivalsByEpoch::new() },
+        uploading_members: const { &UploadingMembers::new() },
         catch_up_millis: 0,
         overload_allowance_millis: 0,
         queue: const { &EvaluationQueue::new() },
@@ -43,6 +44,7 @@ pub fn create_default_planner<'a>(
         contact_durations: PerGroup::from_fn(GroupSet::FOUR, |_| ContactDuration {
             reporting_millis: u64::MAX,
             working_millis: u64::MAX,
+            steady_millis: u64::MAX,
         }),
         tenure: sodalis_protocol::config::Tenure::UNLIMITED,
         min_outcome_epoch: Epoch(0),

@@ -1,6 +1,6 @@
 //! How the certificates that are still arriving extend a group's wait for submissions.
 
-use sodalis_protocol::epoch::{ArrivalsByEpoch, Planner, Record, Resource};
+use sodalis_protocol::epoch::{ArrivalsByEpoch, Planner, Record, Resource, UploadingMembers};
 use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
 
@@ -15,6 +15,8 @@ const BULK_COUNT: usize = MEMBER_COUNT - TOLERATED_COUNT;
 enum Event {
     Certificate(Epoch, usize),
     Acceptance(usize),
+    /// The members from this index on start their uploads.
+    Headers(usize),
     Demotion,
     Election,
 }
@@ -48,7 +50,8 @@ fn run_with_allowance(
         group.state.apply_record(Record::Announce { epoch: FIRST, member });
     }
     let mut arrivals = ArrivalsByEpoch::new();
-    for offset_ms in (0..=10_000).step_by(10) {
+    let mut uploading_members = UploadingMembers::new();
+    for offset_ms in (0..20_000).step_by(10) {
         for &(_, event) in events.iter().filter(|(millis, _)| *millis == offset_ms) {
             match event {
                 Event::Certificate(epoch, index) => group.certify_members(epoch, index..index + 1),
@@ -57,6 +60,10 @@ fn run_with_allowance(
                     member: TestConsortium::get_member_name(index),
                     submission_id: ID,
                 }),
+                Event::Headers(index) => {
+                    let members = (index..MEMBER_COUNT).map(TestConsortium::get_member_name);
+                    uploading_members.insert(FIRST, members.collect());
+                }
                 Event::Demotion => {
                     let mut roster = create_roster(3, &[]);
                     roster.nodes[0].slow_resource = Some(Resource::Cpu);
@@ -67,14 +74,19 @@ fn run_with_allowance(
         }
         let unix_millis = group.consortium.get_close_millis(FIRST) + offset_ms;
         let planner = group.create_planner(unix_millis, group.leadership_millis);
-        let plan =
-            Planner { arrivals: &arrivals, overload_allowance_millis, ..planner }.create_plan();
+        let plan = Planner {
+            arrivals: &arrivals,
+            uploading_members: &uploading_members,
+            overload_allowance_millis,
+            ..planner
+        }
+        .create_plan();
         if plan.records.iter().any(|it| matches!(it, Record::Seal(seal) if seal.epoch == FIRST)) {
             return (offset_ms, group.state.get_open_epochs()[&FIRST].certificates.len());
         }
         arrivals = plan.arrivals;
     }
-    panic!("expected a seal by max_seal_deadline_ms");
+    panic!("expected a seal before vote_deadline_ms");
 }
 
 #[test]
@@ -129,4 +141,50 @@ fn group_whose_overload_lengthens_the_timeouts_of_gateways_waits_that_much_longe
     assert_eq!(run_with_allowance(GroupSet::THREE, &events, 1_600), (6_200, MEMBER_COUNT - 1));
     events.push((4_500, Event::Certificate(FIRST, MEMBER_COUNT - 1)));
     assert_eq!(run_with_allowance(GroupSet::THREE, &events, 1_600), (4_500, MEMBER_COUNT));
+}
+
+#[test]
+fn backlog_that_is_still_shrinking_at_the_maximum_deadline_is_awaited() {
+    let events = list_certificates(0, MEMBER_COUNT, 1_000, 100);
+    assert_eq!(run_until_seal(GroupSet::FOUR, &events), (12_900, MEMBER_COUNT));
+}
+
+#[test]
+fn uploads_that_all_end_after_the_maximum_deadline_are_awaited() {
+    let mut events = list_certificates(0, MEMBER_COUNT, 13_000, 0);
+    assert_eq!(run_until_seal(GroupSet::FOUR, &events), (10_000, 0), "no gateway runs");
+    assert_eq!(run_with_allowance(GroupSet::FOUR, &events, 200), (13_000, MEMBER_COUNT));
+    events.push((300, Event::Headers(0)));
+    assert_eq!(run_until_seal(GroupSet::FOUR, &events), (13_000, MEMBER_COUNT));
+}
+
+#[test]
+fn last_uploads_are_awaited_as_long_again_as_most_have_taken_unless_only_one_is_missing() {
+    for (late_count, end_ms, expected) in [
+        (2, 11_000, (11_000, MEMBER_COUNT)),
+        (2, 19_000, (12_000, MEMBER_COUNT - 2)),
+        (1, 11_000, (7_510, MEMBER_COUNT - 1)),
+    ] {
+        let bulk = list_certificates(0, MEMBER_COUNT - late_count, 6_010, 0);
+        let tail = list_certificates(MEMBER_COUNT - late_count, late_count, end_ms, 0);
+        let events = [vec![(300, Event::Headers(0))], bulk, tail].concat();
+        let (offset_ms, member_count) = run_until_seal(GroupSet::FOUR, &events);
+        assert!(
+            offset_ms.abs_diff(expected.0) <= 10 && member_count == expected.1,
+            "late_count={late_count}: sealed {member_count} members at {offset_ms} ms"
+        );
+    }
+}
+
+/// Almost half of the members never finish their uploads, and one of the others delivers as late as it can.
+#[test]
+fn minority_of_the_members_cannot_hold_a_seal_until_the_epoch_fails() {
+    let count = MEMBER_COUNT / 2 + 1;
+    for (allowance_ms, expected_ms) in [(0, 11_990), (1_600, 13_940)] {
+        let mut events = list_certificates(0, count, 500, 0);
+        events.extend([(300, Event::Headers(0)), (9_990, Event::Certificate(FIRST, count))]);
+        events.extend((0..MEMBER_COUNT).map(|index| (400, Event::Acceptance(index))));
+        let expected = (expected_ms, count + 1);
+        assert_eq!(run_with_allowance(GroupSet::FOUR, &events, allowance_ms), expected);
+    }
 }

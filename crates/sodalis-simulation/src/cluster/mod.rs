@@ -357,6 +357,15 @@ impl Cluster {
         self.run_checker("progress", |history, _| check_progress(history, epochs, window_length));
     }
 
+    /// Checks that each epoch so far has failed, or has every healthy member.
+    pub fn check_no_member_is_omitted(&self) {
+        self.run_checker("completeness", |history, _| {
+            let results = history.list_distinct_results().into_iter().map(|it| &it.entry);
+            (results.filter(|entry| entry.outcome.get_manifest().is_some()))
+                .try_for_each(|entry| check_completeness(history, entry.epoch..entry.epoch + 1))
+        });
+    }
+
     /// Until its acknowledgement, a submission is only in memory and at its gateway. Its loss breaks P1
     /// unless both a node and that gateway had a fault. It never excuses a failed healthy epoch.
     fn classify_share_losses(&self) {

@@ -11,13 +11,20 @@ struct Fixture {
     estimator: TimeEstimator,
     start_time: Instant,
     is_ledger_current: bool,
+    /// By how much a delay widens the third group's reports.
+    third_delay_millis: u64,
 }
 
 impl Fixture {
     async fn start_after_outage(role: TimeRole, outage_seconds: u64) -> Self {
         let start_time = Instant::now();
         tokio::time::advance(Duration::from_secs(outage_seconds)).await;
-        Self { estimator: TimeEstimator::new(role, 0), start_time, is_ledger_current: false }
+        Self {
+            estimator: TimeEstimator::new(role, 0),
+            start_time,
+            is_ledger_current: false,
+            third_delay_millis: 0,
+        }
     }
 
     async fn start_synchronized(role: TimeRole) -> Self {
@@ -49,7 +56,9 @@ impl Fixture {
             let sent_at = LocalTime::new(true_millis.strict_add_signed(wall_offset));
             for (group, offset) in GroupSet::FOUR.into_iter().zip(offsets) {
                 let Some(offset) = offset else { continue };
-                let millis_range = [true_millis.strict_add_signed(offset); 2];
+                let delay_millis = if group == GroupId::C { self.third_delay_millis } else { 0 };
+                let millis_range =
+                    [0, delay_millis].map(|it| true_millis.strict_add_signed(offset) + it);
                 let report = TimeReport { source: Party::Group(group), millis_range, sent_at };
                 self.estimator.add_report(report, sent_at.wall_millis, Some(ledger));
             }
@@ -80,6 +89,18 @@ async fn small_steps_of_two_groups_add_up_to_one_step_at_most() {
             assert!(error < Some(21_000), "{role:?}, step={step}, error={error:?}");
         }
         assert_eq!(fixture.run_clocks(0, CORRECT, 1).await, Some(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_steps_of_two_groups_do_not_add_up_while_the_third_answers_late_or_rarely() {
+    for (third_delay_millis, silent_seconds) in [(1_200, 0), (0, 14)] {
+        let mut fixture = Fixture { third_delay_millis, ..Fixture::start_synchronized(Node).await };
+        for offset in (1..=6).map(|index| index * 15_000) {
+            fixture.run_clocks(offset, [Some(offset), Some(offset), None], silent_seconds).await;
+            let error = fixture.run_clocks(offset, [Some(offset), Some(offset), Some(0)], 2).await;
+            assert!(error < Some(21_000), "silent_seconds={silent_seconds}, error={error:?}");
+        }
     }
 }
 
