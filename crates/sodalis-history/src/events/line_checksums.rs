@@ -38,6 +38,10 @@ impl LineChecksums {
         self.0.push(compute_checksum(line.trim_ascii_end()));
     }
 
+    pub fn count_lines(&self) -> usize {
+        self.0.len()
+    }
+
     /// `self` must come from [`Self::read_file`]. The first line has the `index` 0.
     pub fn is_damaged(&self, index: usize, line: &[u8]) -> bool {
         index < self.0.len()

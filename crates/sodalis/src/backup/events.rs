@@ -20,16 +20,17 @@ struct EventKey {
 }
 
 /// Adds the events of `feed` that the backup lacks. Both are JSON lines in the order of their ids.
-/// Returns the number of saved lines that it has removed, because they do not match their checksums.
+/// Returns the number of saved lines that were missing, or that it has removed because they do not match their checksums.
 pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<usize> {
     let disk = SystemDisk::open_directory(output_directory)?;
-    let (saved_checksums, mut damaged_count) = (LineChecksums::read_file(&disk)?, 0);
+    let saved_checksums = LineChecksums::read_file(&disk)?;
+    let (mut line_count, mut damaged_count) = (0, 0);
     let path = output_directory.join(EVENT_FILE);
     let saved_file = ignore_not_found(File::open(&path))?;
     let saved_lines = saved_file.into_iter().flat_map(read_lines).enumerate();
     let intact_lines = saved_lines.filter_map(|(index, line)| {
         let is_damaged = line.as_ref().is_ok_and(|line| saved_checksums.is_damaged(index, line));
-        damaged_count += usize::from(is_damaged);
+        (line_count, damaged_count) = (index + 1, damaged_count + usize::from(is_damaged));
         (!is_damaged).then_some(line)
     });
     let (mut saved_lines, mut checksums) = (intact_lines.peekable(), LineChecksums::default());
@@ -60,7 +61,7 @@ pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<
     file.persist(path)?;
     File::open(output_directory)?.sync_all()?;
     checksums.write_file(&disk)?;
-    Ok(damaged_count)
+    Ok(damaged_count + saved_checksums.count_lines().saturating_sub(line_count))
 }
 
 fn read_lines(reader: impl Read) -> impl Iterator<Item = io::Result<Vec<u8>>> {
@@ -88,6 +89,19 @@ mod tests {
         assert_eq!(merge(&[(3, 11), (5, 13)]), 2);
         let expected = format_events(&[(2, 10), (3, 11), (4, 12), (5, 13)]);
         assert_eq!((merge(&[]), std::fs::read_to_string(path).unwrap()), (0, expected));
+    }
+
+    #[test]
+    fn missing_lines_are_counted() {
+        let directory = tempfile::tempdir().unwrap();
+        let feed = format_events(&[(1, 10), (2, 10), (3, 11)]);
+        let merge = || merge_events(feed.as_bytes(), directory.path()).unwrap();
+        let path = directory.path().join(EVENT_FILE);
+        assert_eq!(merge(), 0);
+        std::fs::write(&path, format_events(&[(1, 10)])).unwrap();
+        assert_eq!(merge(), 2);
+        std::fs::remove_file(path).unwrap();
+        assert_eq!([merge(), merge()], [3, 0]);
     }
 
     #[test]

@@ -169,7 +169,7 @@ impl Backup {
                 if let line_count @ 1.. = merge_events(feed.into_reader(), &self.output_directory)?
                 {
                     println!(
-                        "{line_count} damaged lines of {EVENT_FILE} are removed; it has their events \
+                        "{line_count} lines of {EVENT_FILE} were damaged or missing; it has their events \
                          again if the gateway retains them"
                     );
                 }
