@@ -163,8 +163,9 @@ impl Store {
         })
     }
 
-    /// Returns the member's floods that have a start event and no end.
-    pub fn list_own_floods(&self) -> Result<Vec<OwnFlood>> {
+    /// Returns the member's floods that have a start event and no end, and their last
+    /// [`OwnFloodUpdate::export_epoch_count`].
+    pub fn list_own_floods(&self) -> Result<(Vec<OwnFlood>, Option<u64>)> {
         self.use_tracker(|tracker, _| Ok(tracker.list_own_floods()))
     }
 

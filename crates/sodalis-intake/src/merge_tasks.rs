@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_detect::{Counts, EpochReport, PREPARATIONS};
+use sodalis_net::timeouts::COUNT_ARRIVAL_TIMEOUT;
 use sodalis_protocol::Epoch;
 
 use super::Shared;
@@ -33,6 +34,9 @@ impl Shared {
         for (entry_epoch, is_disclosed) in std::mem::take(&mut *self.outcomes.lock()) {
             merger.record_outcome(entry_epoch, is_disclosed);
         }
+        // The close has waited for the collectors already.
+        let losses = self.collectors.borrow().list_losses(epoch, COUNT_ARRIVAL_TIMEOUT);
+        merger.record_losses(epoch, losses.unwrap_or_default());
         merger.close_epoch(epoch, is_whole, is_partial)
     }
 

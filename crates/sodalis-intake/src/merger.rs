@@ -1,6 +1,6 @@
 //! Assigns batches to the detector's open epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ipnet::IpNet;
@@ -9,7 +9,7 @@ use sodalis_detect::{
     Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, Preparation, SavedWindow,
     SettingsError,
 };
-use sodalis_protocol::{Configuration, Consortium, DetectionSettings, Epoch};
+use sodalis_protocol::{Configuration, Consortium, DetectionSettings, Epoch, Gap, Loss, LossCause};
 use sodalis_sketch::Parallelism;
 use tokio::sync::watch;
 
@@ -24,7 +24,11 @@ pub(super) struct Merger {
     is_started: bool,
     late_batches: Counter,
     /// Those with records since the last report.
-    feeds: BTreeMap<u64, bool>,
+    feeds: BTreeMap<u64, f32>,
+    /// See [`sodalis_detect::Evidence::interrupted_epoch`].
+    interrupted_epoch: Epoch,
+    /// Those of the last closed epoch.
+    losses: BTreeSet<Loss>,
 }
 
 impl Merger {
@@ -54,6 +58,8 @@ impl Merger {
             is_started: false,
             late_batches: late_batches.clone(),
             feeds: BTreeMap::new(),
+            interrupted_epoch: Epoch::default(),
+            losses: BTreeSet::new(),
         })
     }
 
@@ -113,8 +119,9 @@ impl Merger {
                 self.detector.add_late_counts(epoch, &counts);
             } else {
                 self.detector.add_counts(&counts);
-                for (feed, has_observations) in counts.list_feeds() {
-                    *self.feeds.entry(feed).or_default() |= has_observations;
+                for ((feed, _), packets) in counts.list_feeds().zip(counts.estimate_feed_packets())
+                {
+                    *self.feeds.entry(feed).or_default() += packets;
                 }
             }
         }
@@ -124,6 +131,18 @@ impl Merger {
         let history = self.consortium.borrow().clone();
         let repeat_epoch = history.get_configuration(epoch).find_slow_repeat_epoch(epoch);
         self.detector.record_outcome(epoch, repeat_epoch.filter(|_| !is_disclosed));
+    }
+
+    /// Takes the collectors' `losses` of `epoch`, before its close. A lasting one interrupts only its first epoch.
+    pub fn record_losses(&mut self, epoch: Epoch, mut losses: BTreeSet<Loss>) {
+        use LossCause::{ClockStepped, ClockUncertain, CollectorSuspended};
+        // These move records to another epoch.
+        losses.retain(|it| !matches!(it.cause, ClockStepped | ClockUncertain | CollectorSuspended));
+        losses.retain(|loss| loss.cause.get_gap() == Some(Gap::Epoch));
+        if !losses.is_subset(&self.losses) {
+            self.interrupted_epoch = epoch;
+        }
+        self.losses = losses;
     }
 
     pub fn prepare_close(&mut self, step: &Preparation) {
@@ -153,6 +172,7 @@ impl Merger {
         is_partial: bool,
     ) -> Option<EpochReport> {
         if epoch < self.open_epoch {
+            self.interrupted_epoch = epoch;
             if std::mem::replace(&mut self.open_epoch, epoch + 1) != epoch + 1 {
                 self.detector.interrupt_epoch(epoch);
             }
@@ -169,11 +189,15 @@ impl Merger {
         self.open_epoch = epoch + 1;
         let mut output = self.detector.close_epoch(epoch);
         output.evidence.feeds = std::mem::take(&mut self.feeds);
+        // The clock may have stepped back.
+        self.interrupted_epoch = self.interrupted_epoch.min(epoch);
+        output.evidence.interrupted_epoch = self.interrupted_epoch;
         Some(output)
     }
 
     fn skip_to_epoch(&mut self, epoch: Epoch) {
         if epoch > self.open_epoch {
+            self.interrupted_epoch = self.interrupted_epoch.max(Epoch(epoch.0 - 1));
             // Its collectors have not confirmed it, and the member is absent from its result.
             self.detector.record_fault();
             self.detector.interrupt_epoch(self.open_epoch);

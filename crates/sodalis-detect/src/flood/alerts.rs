@@ -267,5 +267,5 @@ pub fn add_flood_activity(
     let prefixes = BTreeSet::from_iter(floods.iter().map(|flood| flood.prefix));
     report.activity.flooded_destination_count = prefixes.len() as u64;
     floods.sort_by_key(|flood| (Reverse(flood.packets_per_second), flood.prefix, flood.vector));
-    floods.truncate(MAX_LIST_LENGTH);
+    evidence.lighter_floods = floods.split_off(floods.len().min(MAX_LIST_LENGTH));
 }

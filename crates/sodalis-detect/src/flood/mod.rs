@@ -18,6 +18,7 @@ pub mod contacts;
 mod crowds;
 pub mod destinations;
 mod detector;
+mod feed_volumes;
 pub mod feeds;
 mod light_senders;
 mod noise;

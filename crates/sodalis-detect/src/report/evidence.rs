@@ -28,11 +28,17 @@ pub struct Evidence {
     pub sources: Vec<SourceEvidence>,
     /// The 1,000 heaviest floods, heaviest first.
     pub flooded_destinations: Vec<FloodedDestination>,
+    /// The other floods.
+    #[serde(skip)]
+    pub lighter_floods: Vec<FloodedDestination>,
     #[serde(skip)]
     pub flood_totals: FloodTotals,
-    /// The epoch's [`crate::Counts::list_feeds`]. The caller of the detector adds them.
+    /// The epoch's [`crate::Counts::list_feeds`] with their packets. The caller of the detector adds them.
     #[serde(skip)]
-    pub feeds: BTreeMap<u64, bool>,
+    pub feeds: BTreeMap<u64, f32>,
+    /// The last epoch that was not closed, or in which a collector began to lose records. The caller adds it too.
+    #[serde(skip)]
+    pub interrupted_epoch: Epoch,
     /// The thresholds that spoofed traffic raised.
     pub noise_floors: Vec<NoiseFloor>,
     pub warnings: Vec<Warning>,

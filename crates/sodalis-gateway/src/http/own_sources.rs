@@ -83,8 +83,7 @@ pub async fn export_own_sources(
     let matches = Vec::from_iter(candidates.filter(is_match));
     let match_count = matches.len();
     let page = matches.into_iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX));
-    let consortium = views.gateway.get_consortium();
-    let hosts = Vec::from_iter(page.map(|&row| OwnHost::new(row, &consortium)));
+    let hosts = OwnHost::from_rows(page.copied().collect(), &views.gateway).await;
     let byte_count = size_of_val(&hosts[..]);
     let hosts = api.budget.charge_value(hosts, byte_count)?;
     let (content_type, head, tail) = match format {

@@ -26,8 +26,9 @@ impl MaterializedViews {
         self.events.wait_until_current().await;
         let store = self.store.clone();
         let read = move || store.list_own_floods();
-        self.own_floods
-            .inherit_floods(self.retry_storage_job("read the member's floods", read).await);
+        let (floods, export_epoch_count) =
+            self.retry_storage_job("read the member's floods", read).await;
+        self.own_floods.inherit_floods(floods, export_epoch_count);
         loop {
             epoch = follower.wait_for_epoch(epoch).await;
             // An earlier event would hide that the disk is an old one.

@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use sodalis_detect::{Counter, Evidence, FloodTotals, FloodedDestination};
 use sodalis_history::{OwnFlood, OwnFloodUpdate};
-use sodalis_protocol::Epoch;
 use sodalis_protocol::config::{Configuration, Timing};
 use sodalis_protocol::ledger::{EpochResult, Status};
+use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Activity, FlagSet, Vector};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -37,6 +37,8 @@ const RESULT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_LISTED_COUNT: usize = 100;
 /// Bounds the memory while the store cannot be written.
 const MAX_UNSTORED_COUNT: usize = 100_000;
+/// Exporters that have stopped mark a flood if they had this fraction of its rate, or of the threshold.
+const MIN_STOPPED_FRACTION: f32 = 0.1;
 /// An exporter is recognized across this many changes of the address space.
 const MAX_SPACE_COUNT: usize = 16;
 
@@ -80,17 +82,16 @@ struct FloodTable {
     space_hashes: VecDeque<u64>,
     /// Records that follow a flood's `last_seen` by this much or more belong to another flood.
     max_gap: SignedDuration,
-    /// The last closed epoch whose predecessor this process has not closed, as after a suspension.
-    resumption_epoch: Epoch,
+    /// Their [`OwnFloodUpdate::export_epoch_count`].
+    inherited_export_epoch_count: Option<u64>,
+    /// An inherited flood that was last seen before this time has ended, unless this process has it.
+    inheritance_limit: Option<Timestamp>,
     /// The epoch that the detector closed last.
     closed_epoch: Epoch,
     /// The epoch that this process closed first.
     first_closed_epoch: Option<Epoch>,
     /// The first closed epoch with records, which may have only a part of them.
     first_record_epoch: Option<Epoch>,
-    /// Whether a flood that `ongoing` lacks has ended. A restart loses the flood window, and an exporter
-    /// may report a long flow only once in it.
-    is_complete: bool,
     /// The newest epoch with a result of any status.
     final_epoch: Epoch,
     /// The newest published epoch, and the vectors that several members had in it.
@@ -103,8 +104,10 @@ struct OngoingFlood {
     first_epoch: Epoch,
     /// The last epoch whose evidence listed it.
     listed_epoch: Epoch,
-    /// The last epoch in which its records arrived, and the exporters that may have sent them.
-    last_records: (Epoch, Arc<[u64]>),
+    /// The last epoch in which its records arrived, and the packets of each exporter in it.
+    last_records: (Epoch, Arc<BTreeMap<u64, f32>>),
+    /// The most epochs that its records of one epoch have covered.
+    export_epoch_count: u64,
 }
 
 /// Yields each closed epoch once its floods can be announced.
@@ -120,17 +123,26 @@ impl FloodTable {
         epoch: Epoch,
         evidence: &Evidence,
         timing: Timing,
-        window_seconds: u32,
+        rules: &DetectionSettings,
     ) {
-        if std::mem::replace(&mut self.closed_epoch, epoch) + 1 != epoch {
-            self.resumption_epoch = epoch;
-        }
+        self.closed_epoch = epoch;
         if !evidence.feeds.is_empty() {
             self.first_record_epoch.get_or_insert(epoch);
         }
         let elapsed_count = epoch.0.abs_diff(self.first_closed_epoch.get_or_insert(epoch).0);
-        let window_count = u64::from(window_seconds) / timing.epoch_seconds;
-        self.is_complete = elapsed_count >= window_count + END_EPOCH_COUNT;
+        let window_count = u64::from(rules.flood_window_seconds) / timing.epoch_seconds;
+        // A restart loses the flood window, and an exporter may report a long flow only once in it.
+        let has_whole_window = elapsed_count >= window_count + END_EPOCH_COUNT;
+        // After an interruption, one export may be lost, or lack the earlier one that gives its rate.
+        let get_interrupted_hold = |export_epoch_count: u64| {
+            window_count + END_EPOCH_COUNT + export_epoch_count.min(window_count).saturating_sub(1)
+        };
+        let hold_count = get_interrupted_hold(self.inherited_export_epoch_count.unwrap_or(0));
+        let first_held_epoch = Epoch((epoch + 1).0.saturating_sub(hold_count));
+        self.inheritance_limit = has_whole_window.then(|| match elapsed_count < hold_count {
+            true => convert_to_timestamp(timing.get_close_millis(first_held_epoch)),
+            false => Timestamp::MAX,
+        });
         let gap_seconds = (window_count + END_EPOCH_COUNT) * timing.epoch_seconds;
         self.max_gap = SignedDuration::from_secs(gap_seconds as i64);
         self.feed_epochs.extend(evidence.feeds.keys().map(|&feed| (feed, epoch)));
@@ -139,9 +151,9 @@ impl FloodTable {
         if !evidence.flooded_destinations.is_empty() {
             self.totals = evidence.flood_totals;
         }
-        let carriers = evidence.feeds.iter().filter(|(_, has_observations)| **has_observations);
-        let carriers = Arc::<[u64]>::from_iter(carriers.map(|(&feed, _)| feed));
-        for destination in &evidence.flooded_destinations {
+        let carriers = Arc::new(evidence.feeds.clone());
+        let is_interrupted = |it: &OngoingFlood| it.last_records.0 < evidence.interrupted_epoch;
+        for destination in evidence.flooded_destinations.iter().chain(&evidence.lighter_floods) {
             let &FloodedDestination { prefix, vector, packets_per_second, bits_per_second, .. } =
                 destination;
             let [first_flow_epoch, last_flow_epoch] = destination.flow_epochs;
@@ -158,7 +170,7 @@ impl FloodTable {
                 shared: None,
             };
             if let Some(earlier) = self.ongoing.get(&flood.get_key())
-                && earlier.last_records.0 < self.resumption_epoch
+                && is_interrupted(earlier)
                 && !is_continuation(&earlier.flood, &flood, self.max_gap)
             {
                 self.ended.push_back((earlier.flood, true));
@@ -170,7 +182,11 @@ impl FloodTable {
                 first_epoch: record_epoch,
                 listed_epoch: epoch,
                 last_records: (record_epoch, carriers.clone()),
+                export_epoch_count: 0,
             });
+            // The first and the last export of a flow can be shorter than the others.
+            let export_epoch_count = last_flow_epoch.0.abs_diff(first_flow_epoch.0) + 1;
+            ongoing.export_epoch_count = ongoing.export_epoch_count.max(export_epoch_count);
             (ongoing.flood, ongoing.listed_epoch) = (flood.merge_earlier(&ongoing.flood), epoch);
             if ongoing.last_records.0 != record_epoch {
                 ongoing.last_records = (record_epoch, carriers.clone());
@@ -178,15 +194,26 @@ impl FloodTable {
         }
         self.merge_inherited_floods();
         // The clock may have stepped back.
-        let has_ended = |it: &OngoingFlood| epoch.0.abs_diff(it.listed_epoch.0) >= END_EPOCH_COUNT;
+        let has_ended = |it: &OngoingFlood| {
+            epoch.0.abs_diff(it.listed_epoch.0) >= END_EPOCH_COUNT
+                && (!is_interrupted(it)
+                    || epoch.0.abs_diff(it.last_records.0.0)
+                        >= get_interrupted_hold(it.export_epoch_count))
+        };
         let ended = Vec::from_iter(self.ongoing.extract_if(.., |_, ongoing| has_ended(ongoing)));
         let ended = Vec::from_iter(ended.into_iter().map(|(_, ongoing)| {
-            let (record_epoch, feeds) = ongoing.last_records;
+            let (record_epoch, feeds) = &ongoing.last_records;
             // An exporter that flushes once in a window can do so an epoch early.
-            let min_epoch = record_epoch + window_count.saturating_sub(1).max(1);
-            let flows_stopped = record_epoch < self.resumption_epoch
-                || feeds.iter().any(|&feed| !self.has_record_since(feed, min_epoch));
-            (ongoing.flood, flows_stopped)
+            let min_epoch = *record_epoch + window_count.saturating_sub(1).max(1);
+            let stopped =
+                feeds.iter().filter(|(feed, _)| !self.has_record_since(**feed, min_epoch));
+            let stopped_rate =
+                stopped.map(|(_, packets)| packets).sum::<f32>() / timing.epoch_seconds as f32;
+            let rate = ongoing.flood.packets_per_second.min(rules.flood_min_packets_per_second);
+            // The detector ends a hold early if later records give the traffic another vector.
+            let has_stopped =
+                epoch > min_epoch && stopped_rate > MIN_STOPPED_FRACTION * rate as f32;
+            (ongoing.flood, has_stopped || is_interrupted(&ongoing))
         }));
         if !ended.is_empty() {
             self.flows_stopped = ended.iter().any(|&(_, flows_stopped)| flows_stopped);
@@ -194,6 +221,11 @@ impl FloodTable {
         self.ended.extend(ended);
         self.ended.drain(..self.ended.len().saturating_sub(MAX_UNSTORED_COUNT));
         self.mark_shared_floods();
+    }
+
+    /// Returns whether every flood that `ongoing` lacks has ended.
+    fn is_complete(&self) -> bool {
+        self.inheritance_limit.is_some() && self.inherited.as_ref().is_none_or(Vec::is_empty)
     }
 
     /// Returns whether the exporter of `feed` has a record from `min_epoch` on, with any address space.
@@ -214,7 +246,7 @@ impl FloodTable {
             let ended =
                 self.ended.iter_mut().map(|(flood, _)| flood).find(|it| it.get_key() == key);
             match ended.or(self.ongoing.get_mut(&key).map(|ongoing| &mut ongoing.flood)) {
-                None if !self.is_complete => return true,
+                None if Some(earlier.last_seen) >= self.inheritance_limit => return true,
                 Some(flood) if is_continuation(earlier, flood, self.max_gap) => {
                     *flood = flood.merge_earlier(earlier);
                 }
@@ -261,7 +293,7 @@ impl FloodTable {
         let totals = if floods.is_empty() { FloodTotals::default() } else { self.totals };
         OwnFloodSummary {
             is_known: self.first_record_epoch.is_some_and(|epoch| epoch != self.closed_epoch)
-                && (self.is_complete || self.inherited.as_ref().is_some_and(Vec::is_empty)),
+                && (self.is_complete() || self.inherited.as_ref().is_some_and(Vec::is_empty)),
             flows_stopped: self.flows_stopped,
             count: floods.len(),
             packets_per_second: totals.packets_per_second,
@@ -291,9 +323,8 @@ impl OwnFloods {
     }
 
     pub fn add_evidence(&self, epoch: Epoch, evidence: &Evidence, configuration: &Configuration) {
-        let (timing, window_seconds) =
-            (configuration.timing, configuration.detection.flood_window_seconds);
-        self.update_table(|table| table.add_evidence(epoch, evidence, timing, window_seconds));
+        let Configuration { timing, detection, .. } = configuration;
+        self.update_table(|table| table.add_evidence(epoch, evidence, *timing, detection));
     }
 
     /// Takes the address space of the start or of a reload, which gives each exporter another feed.
@@ -309,8 +340,11 @@ impl OwnFloods {
     }
 
     /// Takes the `floods` that an earlier process has announced and not ended.
-    pub fn inherit_floods(&self, floods: Vec<OwnFlood>) {
+    pub fn inherit_floods(&self, floods: Vec<OwnFlood>, export_epoch_count: Option<u64>) {
         self.update_table(|table| {
+            table.inherited_export_epoch_count = export_epoch_count;
+            // It was computed without that count.
+            table.inheritance_limit = table.inheritance_limit.filter(|_| floods.is_empty());
             table.inherited = Some(floods);
             table.merge_inherited_floods();
         });
@@ -318,14 +352,18 @@ impl OwnFloods {
 
     /// Returns whether this process has run for long enough to know every flood.
     pub fn is_complete(&self) -> bool {
-        self.table.borrow().is_complete
+        self.table.borrow().is_complete()
     }
 
     /// Returns the floods as of `epoch`, and forgets those that have ended.
     pub fn take_update(&self, epoch: Epoch) -> OwnFloodUpdate {
         let mut update = OwnFloodUpdate { epoch, ..OwnFloodUpdate::default() };
         self.table.send_if_modified(|table| {
-            update.is_complete = table.is_complete;
+            update.is_complete = table.is_complete();
+            let has_inherited = table.inherited.as_ref().is_some_and(|it| !it.is_empty());
+            update.export_epoch_count =
+                (table.ongoing.values().map(|it| it.export_epoch_count).max())
+                    .max(table.inherited_export_epoch_count.filter(|_| has_inherited));
             update.ongoing = table.list_floods(epoch);
             update.ended = std::mem::take(&mut table.ended).into();
             false
@@ -392,7 +430,12 @@ mod tests {
             flood_totals: FloodTotals { packets_per_second: 3, bits_per_second: 3000 },
             ..Evidence::default()
         };
-        table.add_evidence(Epoch(epoch), &evidence, Timing::default(), 60);
+        table.add_evidence(
+            Epoch(epoch),
+            &evidence,
+            Timing::default(),
+            &DetectionSettings::default(),
+        );
     }
 
     #[test]

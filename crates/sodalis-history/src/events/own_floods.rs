@@ -20,16 +20,20 @@ pub struct OwnFloodUpdate {
     /// Whether an announced flood that `ongoing` lacks has ended. A detector that has just started
     /// may not have seen it yet.
     pub is_complete: bool,
+    /// The most epochs that one export of an announced flood has covered.
+    pub export_epoch_count: Option<u64>,
 }
 
 impl Tracker {
-    pub fn list_own_floods(&self) -> Vec<OwnFlood> {
-        self.own_floods.values().map(|&(_, flood)| flood).collect()
+    pub fn list_own_floods(&self) -> (Vec<OwnFlood>, Option<u64>) {
+        let floods = self.own_floods.values().map(|&(_, flood)| flood);
+        (floods.collect(), self.progress.export_epoch_count)
     }
 
     /// Appends the events that turn the announced floods into those of `update`.
     pub fn record_own_floods(&mut self, update: &OwnFloodUpdate, now: Timestamp) {
         self.check_committed_id(now);
+        self.progress.export_epoch_count = update.export_epoch_count;
         for &(flood, flows_stopped) in &update.ended {
             self.update_own_flood(flood, update.epoch, now);
             self.end_own_flood(flood.get_key(), flows_stopped, update.epoch, now);

@@ -65,6 +65,9 @@ pub(crate) struct Progress {
     /// Whether bouncers get the announced entries as bans.
     pub(super) enforce: bool,
     pub(super) floods: BTreeMap<Vector, OngoingFlood>,
+    /// See [`super::OwnFloodUpdate::export_epoch_count`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) export_epoch_count: Option<u64>,
     pub(super) expiry_base_second: i64,
     /// The last event that the stored entries reflect, and the number of later ones.
     pub(super) checkpoint_id: EventId,

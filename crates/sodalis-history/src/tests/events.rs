@@ -447,7 +447,13 @@ fn start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end() {
         shared: None,
     };
     let record_floods = |store: &Store, ongoing, ended, is_complete, seconds| {
-        let update = OwnFloodUpdate { epoch: Epoch(9), ongoing, ended, is_complete };
+        let update = OwnFloodUpdate {
+            epoch: Epoch(9),
+            ongoing,
+            ended,
+            is_complete,
+            export_epoch_count: None,
+        };
         store.record_own_floods(&update, get_time(seconds)).unwrap();
         Vec::from_iter(read_events(store, 0).into_iter().map(|event| event.change))
     };

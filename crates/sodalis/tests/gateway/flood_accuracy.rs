@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use jiff::Timestamp;
 use serde_json::{Value, json};
+use sodalis_collector::CountSink;
 use sodalis_flow::FlowRecord;
+use sodalis_protocol::LossCause;
 use sodalis_sketch::{Activity, Findings, Flood, Vector};
 
 use crate::own_floods::{create_shared_flood, wait_for_flood_events};
@@ -345,5 +347,80 @@ fn reload_of_the_address_space_marks_only_the_flood_of_a_stopped_exporter() {
         }
         let end = wait_for_flood_events(&gateway, 2).remove(1);
         assert_eq!(end["flows_stopped"] == true, !has_records, "{end}");
+    }
+}
+
+/// The router exports once a minute. The export at index 11 is lost, or a new process finds no rate in it.
+#[test]
+fn flood_outlasts_one_missed_export_and_only_then_ends_with_the_mark() {
+    for (has_restart, is_continued) in [(false, true), (false, false), (true, true)] {
+        let mut gateway = TestGateway::start_gateway("");
+        let create_flood =
+            |indices| SentFlood { is_single_export: true, ..SentFlood::new([1, 1], indices) };
+        let floods = [create_flood(0..6), create_flood(12..18)];
+        for index in 0..18 + FLOOD_WINDOW_EPOCH_COUNT + 2 {
+            if index == 7 && has_restart {
+                wait_for_flood_events(&gateway, 1);
+                gateway = gateway.restart_gateway("");
+            } else if index == 11 && !has_restart {
+                gateway.intake.record_loss(FIRST_EPOCH + index, LossCause::CollectorStarted);
+            }
+            run_epoch(&gateway, &floods[..1 + usize::from(is_continued)], index);
+        }
+        let [start, end] = wait_for_flood_events(&gateway, 2).try_into().unwrap();
+        let parse_time = |time: &Value| time.as_str().unwrap().parse::<Timestamp>().unwrap();
+        let duration =
+            parse_time(&end["last_seen"]).duration_since(parse_time(&start["first_seen"]));
+        assert_eq!(
+            (duration.as_secs(), end["flows_stopped"] == true),
+            if is_continued { (180, false) } else { (60, true) },
+            "has_restart={has_restart}"
+        );
+    }
+}
+
+#[test]
+fn silence_of_an_exporter_with_little_traffic_marks_no_flood() {
+    let gateway = TestGateway::start_gateway("");
+    let (flood, ordinary) = ([create_flood_record([1, 1], 1)], [create_ordinary_record()]);
+    let syn = FlowRecord {
+        protocol: Some(6),
+        tcp_flags: Some(2),
+        bytes: Some(60),
+        ..create_ordinary_record()
+    };
+    gateway.detect_in_records(&[&flood, &[syn]]);
+    gateway.publish_sources(Vec::new());
+    wait_for_flood_events(&gateway, 1);
+    for _ in 0..=FLOOD_WINDOW_EPOCH_COUNT {
+        gateway.detect_in_records(&[&ordinary]);
+        gateway.publish_sources(Vec::new());
+    }
+    let end = wait_for_flood_events(&gateway, 2).remove(1);
+    assert_eq!(end.get("flows_stopped"), None, "{end}");
+}
+
+#[test]
+fn each_of_over_1000_floods_starts_and_ends_once() {
+    let gateway = TestGateway::start_gateway("");
+    let targets = (0..=255).flat_map(|octet| [[45, 0, octet, 1], [198, 18, octet / 2, 1]]);
+    let targets = std::collections::BTreeSet::from_iter(targets);
+    let records = Vec::from_iter(targets.into_iter().flat_map(|target| {
+        [53, 123, 1900].map(|port| FlowRecord {
+            dst_addr: target.into(),
+            src_port: Some(port),
+            bytes: Some(20_000 * 1400),
+            ..create_flood_record([1, 1], 1)
+        })
+    }));
+    for index in 0..4 + FLOOD_WINDOW_EPOCH_COUNT + 1 {
+        gateway.detect_in_records(&[if index < 4 { &records } else { &records[..0] }]);
+        gateway.publish_sources(Vec::new());
+    }
+    let events = wait_for_flood_events(&gateway, 2 * 1000);
+    let is_of_slash_24 = |event: &&Value| event["destination"].as_str().unwrap().ends_with("/24");
+    for event_type in ["own_flood_started", "own_flood_ended"] {
+        let events = events.iter().filter(is_of_slash_24).filter(|it| it["type"] == event_type);
+        assert_eq!(events.count(), records.len(), "{event_type}");
     }
 }

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use serde_json::{Value, json};
 use sodalis_protocol::Epoch;
-use sodalis_sketch::{Source, Vector};
+use sodalis_sketch::{Attributes, Kind, Role, Source, Vector};
 
 use crate::support::*;
 
@@ -151,4 +151,38 @@ fn command_warns_if_the_history_is_shorter_than_since() {
         assert_eq!(String::from_utf8(output.stderr).unwrap(), expected);
         assert_eq!(String::from_utf8(output.stdout).unwrap().lines().count(), 51);
     }
+}
+
+#[test]
+fn activity_period_of_a_slow_scanner_starts_earlier_for_each_possible_repetition() {
+    let mut gateway = TestGateway::start_gateway("");
+    gateway.add_version(FIRST_EPOCH + 1, |configuration| {
+        (configuration.feature_level, configuration.detection.slow_scan_window_seconds) = (2, 600);
+    });
+    let interval = gateway.keys.consortium.get_latest().timing.get_window_length();
+    let mut epoch = FIRST_EPOCH;
+    for index in 0..2 * interval + 4 {
+        // The host at `octet` follows as many withheld epochs of its turn.
+        let octet = (2 * interval + 3).checked_sub(index).filter(|&it| it < 3);
+        let sources = octet.map(|octet| {
+            let attributes = Attributes::default().with_kind(Kind::SlowScan);
+            let mut source =
+                Source::new(format!("45.0.{octet}.0/24").parse().unwrap(), 3, attributes);
+            let host = format!("45.0.{octet}.1/32").parse().unwrap();
+            source.add_host(host, [Role::SlowScanner].into_iter().collect());
+            source
+        });
+        epoch = match [1, interval + 1, interval + 2].contains(&index) {
+            true => gateway.withhold_epoch(),
+            false => gateway.publish_sources(Vec::from_iter(sources)),
+        };
+    }
+    wait_for_history(&gateway, epoch);
+    let export = gateway.fetch_json("/v1/own-sources");
+    let ages = export["sources"].as_array().unwrap().iter().map(|row| {
+        let parse_time =
+            |name: &str| row[name].as_str().unwrap().parse::<jiff::Timestamp>().unwrap();
+        parse_time("last_seen").duration_since(parse_time("last_active_after")).as_secs() as u64
+    });
+    assert_eq!(Vec::from_iter(ages), [0, 1, 2].map(|count| 770 + count * interval * 10));
 }
