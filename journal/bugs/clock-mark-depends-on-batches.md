@@ -5,6 +5,5 @@
 - **Cause:** the time is uncertain only until the groups answer. A listener saw that state only if it read a batch meanwhile, and traffic sets the times of its batches.
 - **Fix:** the listener also reports a gain of the wall clock of over 100 ms between two of its own readings.
 - **Cost:** every such step now marks the member, instead of nearly every one.
-- **Open:** a step back, or a smaller one, still marks only with a backlog, and a backlog can extend a mark to the previous epoch.
-  The expected failure `partial_mark_after_a_step_of_the_wall_clock_does_not_depend_on_traffic` therefore steps back, where it stepped forward.
+- **Later:** a step back marked only with a backlog, which has [its own fix](backward-step-mark-shows-backlog.md).
 - **Test:** `mark_after_a_forward_step_of_the_wall_clock_does_not_depend_on_the_interval_of_the_batches`.

@@ -24,7 +24,7 @@ Both are in the product. The first version of attempt 1 also counted the IPv6 /2
 
 An independent model that tested the fix found a regression: in the large layout, it named 37% of 70,000 bots in 30 epochs, against 97% before. The vote cut had rotated only through its
 fresh ties, and now the released bots and the sparser networks won it in every epoch. So the adjustment pauses while the latest result shows that real sources overload several members.
-A sender who overloads three members of a large layout can cause that pause, and then names the sources of those three together.
+Any sender could cause that pause, so it now [covers only the IPv4 networks](outbreak-pauses-overload-protection.md).
 The same model cancelled a released source's factor by forging the other /24s of its /12. Only released neighbours count against a released prefix now, and the tests' sender does the same.
 
 In the large layout, a shard has 768 IPv6 rows. The sender's /32s and /40s take three quarters, and the /48s get 96, which is fewer than the scanners of one weight class.

@@ -1,12 +1,12 @@
-//! Keeps a listener's exporters across a restart, so that a silent one still raises its alert, and false durations
-//! are not believed again.
+//! Keeps a listener's exporters across a restart, so that a silent one still raises its alert, false durations
+//! are not believed again, and none gets another warm-up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sodalis_flow::ExporterHealth;
+use sodalis_flow::{ExporterHealth, SavedPorts};
 use sodalis_host::{Host, read_json_file, write_json_file};
 
 /// An exporter that has been silent for this long at a start counts as retired.
@@ -20,6 +20,8 @@ struct SavedExporters {
     last_arrival_unix_millis: BTreeMap<IpAddr, u64>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     untimed_exporters: BTreeSet<IpAddr>,
+    #[serde(default, skip_serializing_if = "SavedPorts::is_empty")]
+    ports: SavedPorts,
 }
 
 pub(super) struct ExporterFile {
@@ -31,6 +33,7 @@ pub(super) struct ExporterFile {
     saved: (u64, usize),
     /// The exporters without real durations, as of the last write.
     pub untimed_exporters: BTreeSet<IpAddr>,
+    pub ports: SavedPorts,
 }
 
 impl ExporterFile {
@@ -45,7 +48,7 @@ impl ExporterFile {
         let silent = BTreeMap::from_iter(recent.take(MAX_RESTORED_COUNT));
         let mut untimed_exporters = saved.untimed_exporters;
         untimed_exporters.retain(|address| silent.contains_key(address));
-        Self { host, path, silent, saved: (0, 0), untimed_exporters }
+        Self { host, path, silent, saved: (0, 0), untimed_exporters, ports: saved.ports }
     }
 
     /// Adds the silent exporters to `exporters`, with counters of zero.
@@ -64,6 +67,13 @@ impl ExporterFile {
         }
     }
 
+    /// Makes the next [`Self::save_exporters`] write `ports`, if they have changed.
+    pub fn set_ports(&mut self, ports: SavedPorts) {
+        if ports != self.ports {
+            (self.ports, self.saved) = (ports, (0, 0));
+        }
+    }
+
     /// Writes `exporters` if there is a new one, or to renew their times.
     pub async fn save_exporters(&mut self, exporters: &[ExporterHealth]) {
         let now = self.host.get_unix_millis();
@@ -76,6 +86,7 @@ impl ExporterFile {
         let content = SavedExporters {
             last_arrival_unix_millis: entries.collect(),
             untimed_exporters: self.untimed_exporters.clone(),
+            ports: self.ports.clone(),
         };
         let (disk, path) = (self.host.get_disk(), self.path.clone());
         let write = move || write_json_file(&*disk, &path, &content);
@@ -89,6 +100,7 @@ impl ExporterFile {
 mod tests {
     use std::path::Path;
 
+    use sodalis_flow::Decoder;
     use sodalis_host::SystemHost;
 
     use super::*;
@@ -119,6 +131,37 @@ mod tests {
         let mut exporters = vec![create_exporter(2, now)];
         open_file(directory.path()).add_silent_exporters(&mut exporters);
         assert_eq!(exporters, [saved[0].clone(), create_exporter(2, now)]);
+    }
+
+    #[tokio::test]
+    async fn routers_behind_a_relay_keep_their_ids_in_any_order_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        // Runs a process in which each port starts at its second, and returns their IDs.
+        let run_process = async |first_seconds: [u64; 3]| {
+            let (mut file, mut decoder) =
+                (open_file(directory.path()), Decoder::new(Default::default()));
+            decoder.restore_ports(file.ports.clone());
+            let mut ids = [None; 3];
+            for (seconds, index) in (0..30).flat_map(|it| [0, 1, 2].map(|index| (it, index))) {
+                if seconds >= first_seconds[index] {
+                    let number = 100_000 * index as u32 + seconds as u32;
+                    let datagram = [9 << 16, 0, 0, number, 1].map(u32::to_be_bytes).concat();
+                    let source = ([192, 0, 2, 1], 1 + index as u16).into();
+                    decoder
+                        .decode_datagram(source, 1000 * seconds, &datagram, &mut Vec::new())
+                        .unwrap();
+                    ids[index] = Some(decoder.get_last_exporter_id());
+                }
+            }
+            file.set_ports(decoder.save_ports());
+            file.save_exporters(&[create_exporter(1, file.host.get_unix_millis())]).await;
+            ids
+        };
+        let expected = run_process([0, 0, 10]).await;
+        assert_ne!(expected[0], expected[2]);
+        assert_eq!(run_process([5, 0, 0]).await, expected);
+        assert_eq!(run_process([99, 99, 0]).await[2], expected[2]);
+        assert_eq!(run_process([20, 10, 0]).await, expected);
     }
 
     #[test]

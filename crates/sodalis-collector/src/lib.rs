@@ -99,6 +99,7 @@ impl Collector {
             let (snapshots, receiver) = watch::channel(Snapshot::default());
             let exporter_file = ExporterFile::load_exporters(host.clone(), health.address);
             decoder.restore_untimed_exporters(exporter_file.untimed_exporters.clone());
+            decoder.restore_ports(exporter_file.ports.clone());
             supervisors.spawn(supervise_listener(
                 receiver,
                 health,
@@ -166,6 +167,7 @@ async fn supervise_listener(
         let snapshot = snapshots.borrow_and_update().clone();
         health.exporters = snapshot.exporters;
         exporter_file.set_untimed_exporters(snapshot.untimed_exporters);
+        exporter_file.set_ports(snapshot.ports);
         health.rejections = snapshot.rejections;
         health.forward_failures = snapshot.forward_failures;
         health.kernel_drops = drop_counter.read_count();

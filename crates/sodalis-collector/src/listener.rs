@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use sodalis_flow::{
-    DatagramError, Decoder, ExporterHealth, RecordSelector, Rejections, SavedTemplates, StreamKey,
+    DatagramError, Decoder, ExporterHealth, RecordSelector, Rejections, SavedPorts, SavedTemplates,
+    StreamKey,
 };
 use tokio::sync::watch;
 
@@ -45,6 +46,7 @@ pub(super) struct Snapshot {
     pub templates: SavedTemplates,
     /// See [`Decoder::list_untimed_exporters`].
     pub untimed_exporters: BTreeSet<IpAddr>,
+    pub ports: SavedPorts,
 }
 
 pub(super) struct Listener {
@@ -174,6 +176,9 @@ impl Listener {
                 if self.decoder.take_has_skipped_data() {
                     self.counter.report_missing_template();
                 }
+                if let Some(id) = self.decoder.take_skipped_exporter_id() {
+                    self.counter.start_warm_up(id);
+                }
                 if self.records.records.len() >= CLASSIFY_RECORD_COUNT {
                     self.counter.count_records(&mut self.records);
                 }
@@ -197,6 +202,7 @@ impl Listener {
             forward_failures: self.forwarder.failure_count,
             templates: self.decoder.save_templates(),
             untimed_exporters: self.decoder.list_untimed_exporters(),
+            ports: self.decoder.save_ports(),
         });
     }
 }

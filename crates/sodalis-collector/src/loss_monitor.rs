@@ -27,9 +27,12 @@ const MIN_PAUSE: Duration = STARVATION_LIMITS[1];
 /// A healthy listener waits this long between two batches: its batching delay, and the receive timeout
 /// as the kernel rounds it.
 const MAX_IDLE_WAIT: Duration = Duration::from_millis(50);
-/// A smaller step of the wall clock, or a shorter backlog, misdates records by less than the error
-/// that the consortium's time may have.
+/// A smaller step of the wall clock misdates records by less than the error that the consortium's
+/// time may have.
 const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(MAX_TIME_ERROR_MILLIS);
+/// The default buffer holds traffic at the stated capacity for this long. A step of the wall clock is judged
+/// as if it met at least such a backlog, because a mark that followed the real one would show the traffic.
+const MIN_ASSUMED_BACKLOG_MILLIS: u64 = 1000;
 /// The longest usual interval at which an exporter repeats its templates.
 pub const MAX_TEMPLATE_DELAY: Duration = Duration::from_secs(30 * 60);
 /// An exporter whose template was lost sends more data within this time: an active timeout of a
@@ -145,10 +148,12 @@ pub(crate) fn find_clock_step(
             timing.get_epoch_at(previous.unix_millis) == timing.get_epoch_at(now_millis) + 1;
         let end_millis = if is_next { previous.unix_millis } else { now_millis };
         backlog_millis.min(previous.unix_millis)..=end_millis
-    } else if wall_step.min(max_age) > ARRIVAL_TOLERANCE {
+    } else if wall_step > ARRIVAL_TOLERANCE {
         // The timestamps are wrong until the backlog has been read, which takes less than its age.
-        let end_millis = now_millis + (now_millis - backlog_millis);
-        let has_close = timing.get_epoch_at(backlog_millis) != timing.get_epoch_at(end_millis);
+        let age_millis = (now_millis - backlog_millis).max(MIN_ASSUMED_BACKLOG_MILLIS);
+        let (start_millis, end_millis) =
+            (now_millis.saturating_sub(age_millis), now_millis + age_millis);
+        let has_close = timing.get_epoch_at(start_millis) != timing.get_epoch_at(end_millis);
         has_close.then_some(backlog_millis..=end_millis)?
     } else {
         return None;

@@ -41,6 +41,10 @@ impl Progress {
 pub struct ListenerWatermarks(BTreeMap<SocketAddr, Epoch>);
 
 impl ListenerWatermarks {
+    pub fn has_listener(&self, address: &SocketAddr) -> bool {
+        self.0.contains_key(address)
+    }
+
     pub fn advance_listener(&mut self, address: SocketAddr, epoch: Epoch, progress: &mut Progress) {
         progress.start_epoch = match self.0.insert(address, epoch) {
             None => progress.start_epoch.max(epoch),

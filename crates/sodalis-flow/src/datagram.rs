@@ -1,5 +1,7 @@
 //! What the decoders of all export protocols have in common.
 
+use serde::{Deserialize, Serialize};
+
 use crate::address_space::AddressSpace;
 use crate::selection::Selection;
 use crate::templated::Version;
@@ -7,7 +9,7 @@ use crate::{ExporterCounters, FlowRecord};
 
 pub(crate) const MAX_EXPORTERS: usize = 16_384;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum ExportProtocol {
     Netflow5,
     Templated(Version),

@@ -15,7 +15,7 @@ use crate::double_metering::MeterTable;
 use crate::durations::DurationTable;
 use crate::exporter::{Arrival, Exporter, RecordTables};
 use crate::health::SkipReason;
-use crate::identity::{ExporterId, IdentityTable, StreamKey};
+use crate::identity::{ExporterId, IdentityTable, SavedPorts, StreamKey};
 use crate::record_times::{ClockOffsets, DurationCheck};
 use crate::selection::Selection;
 use crate::sequence::{Order, SequenceTable};
@@ -176,6 +176,12 @@ impl Decoder {
     /// Returns the exporter of the latest accepted datagram.
     pub fn get_last_exporter_id(&self) -> ExporterId {
         self.last_exporter_id
+    }
+
+    /// Returns the ID of an exporter without records whose warm-up must start now. Whether a restarted exporter
+    /// keeps its ID depends on its traffic, and the public mark of a warm-up must not show that.
+    pub fn take_skipped_exporter_id(&mut self) -> Option<ExporterId> {
+        self.identities.skipped_id.take()
     }
 
     /// Returns whether a data set has lacked its template since the previous call.
@@ -419,6 +425,15 @@ impl Decoder {
     /// Continues after the process that saved `saved`.
     pub fn restore_templates(&mut self, saved: SavedTemplates) {
         self.templated.restore_templates(saved);
+    }
+
+    pub fn save_ports(&self) -> SavedPorts {
+        self.identities.save_ports(self.find_export_span())
+    }
+
+    /// Gives the exporters the IDs that they had in the process that saved `saved`.
+    pub fn restore_ports(&mut self, saved: SavedPorts) {
+        self.identities.restore_ports(saved);
     }
 
     /// Returns the exporters whose records have proved to state no real durations.

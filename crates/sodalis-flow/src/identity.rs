@@ -1,12 +1,16 @@
 //! Tells apart the exporters whose datagrams arrive from one address, as they do behind a relay.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::bounded_map::BoundedMap;
 use crate::datagram::ExportProtocol;
-use crate::interleaving::{MAX_SEQUENCE_STEP, Sequences};
+use crate::interleaving::{MAX_SEQUENCE_STEP, MAX_SILENCE_MILLIS, Sequences};
 use crate::sflow;
 use crate::templated::Version;
 
@@ -22,7 +26,9 @@ const MAX_SKIPPED_DATAGRAM_COUNT: u32 = 4;
 
 /// Identifies a device or line card that meters packets on its own. The value is a hash that does not
 /// change between processes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ExporterId(pub u64);
 
 impl From<IpAddr> for ExporterId {
@@ -37,7 +43,7 @@ impl From<IpAddr> for ExporterId {
 
 /// The fields that name a datagram's sender. Consecutive datagrams with equal keys, and equal results of
 /// [`Self::read_sequence_range`], come from the same exporter.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamKey {
     /// The ID of the sFlow agent's address, or else of the source address.
     address_id: ExporterId,
@@ -131,6 +137,17 @@ impl PortState {
     }
 }
 
+/// The ID of each source port that is in lasting use. Without them, the IDs after a restart would depend on the
+/// order in which the ports are heard.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct SavedPorts(Vec<(StreamKey, ExporterId)>);
+
+impl SavedPorts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// Assigns an [`ExporterId`] to each stream.
 ///
 /// A new source port can be a further exporter behind a relay, or a known exporter that has opened
@@ -141,6 +158,10 @@ pub(crate) struct IdentityTable {
     /// For each key with port 0, its ports that have been in lasting use.
     lasting_ports: BoundedMap<StreamKey, VecDeque<u16>>,
     sequences: BoundedMap<StreamKey, Sequences>,
+    /// The ports of an earlier process.
+    restored_ids: HashMap<StreamKey, ExporterId>,
+    /// The ID that the last new port would have got, if it has replaced a port only because that had stopped.
+    pub skipped_id: Option<ExporterId>,
 }
 
 impl IdentityTable {
@@ -149,7 +170,27 @@ impl IdentityTable {
             ports: BoundedMap::new(MAX_STREAMS),
             lasting_ports: BoundedMap::new(MAX_STREAMS),
             sequences: BoundedMap::new(MAX_STREAMS),
+            restored_ids: HashMap::default(),
+            skipped_id: None,
         }
+    }
+
+    /// `span` has the first and the last arrival time of this process.
+    pub fn save_ports(&self, span: Option<RangeInclusive<u64>>) -> SavedPorts {
+        let (first_millis, now_millis) = span.unwrap_or(0..=0).into_inner();
+        let is_recent = |millis: u64| now_millis.abs_diff(millis) <= MAX_SILENCE_MILLIS;
+        let restored = self.restored_ids.iter().filter(|_| is_recent(first_millis));
+        let mut ids = BTreeMap::from_iter(restored.map(|(&key, &id)| (key, id)));
+        let ports = self
+            .ports
+            .iter_entries()
+            .filter(|(_, it)| it.is_lasting() && is_recent(it.last_millis));
+        ids.extend(ports.map(|(&key, state)| (key, state.id)));
+        SavedPorts(ids.into_iter().collect())
+    }
+
+    pub fn restore_ports(&mut self, saved: SavedPorts) {
+        self.restored_ids = saved.0.into_iter().take(MAX_STREAMS).collect();
     }
 
     pub fn identify_stream(
@@ -219,7 +260,11 @@ impl IdentityTable {
         let is_replaced = |it: &PortState| {
             is_recent(it) && (it.is_continued_by(sequence_number) || it.has_stopped(arrival_millis))
         };
-        if let Some(earlier) = self.take_port(key, is_replaced) {
+        let restored_id = self.restored_ids.get(&key).copied();
+        if restored_id.is_none()
+            && let Some(earlier) = self.take_port(key, is_replaced)
+        {
+            self.skipped_id = (!earlier.is_continued_by(sequence_number)).then(|| key.compute_id());
             let max_gap_millis =
                 earlier.max_gap_millis.max(arrival_millis.abs_diff(earlier.last_millis));
             let state = PortState {
@@ -231,14 +276,15 @@ impl IdentityTable {
             return self.store_port(key, state);
         }
         let has_other_port = self.find_port(key, is_recent).is_some();
+        let new_id = if has_other_port { key } else { StreamKey { port: 0, ..key } }.compute_id();
         let state = PortState {
-            id: if has_other_port { key } else { StreamKey { port: 0, ..key } }.compute_id(),
+            id: restored_id.unwrap_or(new_id),
             first_millis: arrival_millis,
             last_millis: arrival_millis,
             max_gap_millis: 0,
             sequence_number,
             max_sequence_step: 0,
-            is_provisional: has_other_port,
+            is_provisional: has_other_port && restored_id.is_none(),
         };
         self.store_port(key, state)
     }
@@ -279,6 +325,7 @@ impl IdentityTable {
     ) -> Option<PortState> {
         let (key, state) = self.find_port(key, is_matching)?;
         self.ports.remove_entry(&key);
+        self.restored_ids.remove(&key);
         Some(state)
     }
 }

@@ -11,6 +11,10 @@ const MAX_SEQUENCE_COUNT: usize = 16;
 const MIN_OVERLAP_MILLIS: u64 = 500;
 /// Twice the longest usual time between two exports.
 const MAX_IDLE_MILLIS: u64 = 130_000;
+/// After a longer silence, the detector gives an exporter another warm-up anyway.
+pub(crate) const MAX_SILENCE_MILLIS: u64 = 30 * 60_000;
+/// A sequence that begins up to this far after one that stops may continue it after a loss.
+const MAX_LOSS_STEP: u32 = 1 << 24;
 
 struct Sequence {
     number: u32,
@@ -63,8 +67,7 @@ impl Sequences {
                     && it.last_millis >= first_millis + MIN_OVERLAP_MILLIS
             };
             if !has_diverged && self.0[..index].iter().any(is_concurrent) {
-                let is_unused = |index: &u8| self.0.iter().all(|it| it.exporter_index != *index);
-                exporter_index = (0..u8::MAX).find(is_unused).unwrap_or(0);
+                exporter_index = self.select_exporter_index(&self.0[index]);
             }
             self.0[index].exporter_index = exporter_index;
             self.0[index].advance_number(number, arrival_millis);
@@ -72,16 +75,41 @@ impl Sequences {
         exporter_index
     }
 
+    /// Returns the index for `sequence`, which has proved to be no continuation of the next lower one. A loss can carry
+    /// an exporter's number past another's, so it continues a lower one that has stopped, if there is any.
+    fn select_exporter_index(&self, sequence: &Sequence) -> u8 {
+        let is_running =
+            |it: &Sequence| it.last_millis >= sequence.first_millis + MIN_OVERLAP_MILLIS;
+        let has_stopped = |it: &&Sequence| {
+            self.0
+                .iter()
+                .all(|other| other.exporter_index != it.exporter_index || !is_running(other))
+                && it.exporter_index != sequence.exporter_index
+        };
+        let get_step = |it: &&Sequence| sequence.number.wrapping_sub(it.number);
+        let stopped = self.0.iter().filter(|it| has_stopped(it) && get_step(it) <= MAX_LOSS_STEP);
+        let is_unused = |index: &u8| self.0.iter().all(|it| it.exporter_index != *index);
+        (stopped.min_by_key(get_step).map(|it| it.exporter_index))
+            .or_else(|| (0..u8::MAX).find(is_unused))
+            .unwrap_or(0)
+    }
+
     /// A loss continues the sequence with the next lower number.
     #[cold]
     fn add_sequence(&mut self, number: u32, arrival_millis: u64) -> u8 {
-        self.0.retain(|it| arrival_millis.abs_diff(it.last_millis) <= MAX_IDLE_MILLIS);
+        // One that has diverged would return as a further exporter.
+        self.0.retain(|it| {
+            let max_millis = if it.has_diverged { MAX_SILENCE_MILLIS } else { MAX_IDLE_MILLIS };
+            arrival_millis.abs_diff(it.last_millis) <= max_millis
+        });
         let previous = self.0.iter().min_by_key(|it| number.wrapping_sub(it.number));
         let origin = self.0.iter().find(|it| it.has_passed_number(number));
         let exporter_index = origin.or(previous).map_or(0, |it| it.exporter_index);
         let has_diverged = origin.is_some() || previous.is_some_and(|it| it.has_diverged);
+        // The sequences between repeated losses are the shortest, so those evict no quiet exporter's.
+        let get_lifetime = |it: &Sequence| it.last_millis.abs_diff(it.first_millis);
         if self.0.len() >= MAX_SEQUENCE_COUNT
-            && let Some(index) = (0..self.0.len()).min_by_key(|&it| self.0[it].last_millis)
+            && let Some(index) = (0..self.0.len()).min_by_key(|&it| get_lifetime(&self.0[it]))
         {
             self.0.remove(index);
         }

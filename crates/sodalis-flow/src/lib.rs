@@ -36,7 +36,7 @@ pub use decoder::Decoder;
 pub use error::DatagramError;
 pub use file::{BatchDetails, FileError, FileFormat, FlowFile, RecordOrigin, is_flow_file};
 pub use health::{Coverage, ExporterCounters, ExporterHealth, Rejections};
-pub use identity::{ExporterId, StreamKey};
+pub use identity::{ExporterId, SavedPorts, StreamKey};
 pub use policy::{DirectionFilter, ExporterPolicy, ExporterSettings};
 pub use record::{Direction, FlowRecord, protocol, visit_matching_records};
 pub use selection::{

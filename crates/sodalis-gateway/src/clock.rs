@@ -70,6 +70,14 @@ impl SharedClock {
         find_second_highest(reports.map(|(bounds, _)| bounds.get_millis_range()[0]))
     }
 
+    /// Returns the latest time that one of the groups with a report from `earliest_time` or later has certainly reached.
+    pub(super) fn find_highest_reported_millis(&self, earliest_time: Instant) -> Option<u64> {
+        let estimator = self.get_estimator();
+        let reports = GroupSet::FOUR.into_iter().filter_map(|group| estimator.find_report(group));
+        let reports = reports.filter(|&(_, sent_at)| sent_at >= earliest_time);
+        reports.map(|(bounds, _)| bounds.get_millis_range()[0]).max()
+    }
+
     /// Waits until `is_done` holds for the current time, or the time reaches `unix_millis`.
     pub async fn sleep_until_or(&self, unix_millis: u64, is_done: impl Fn(u64) -> bool) {
         let mut changes = self.0.subscribe();

@@ -146,7 +146,7 @@ impl Gateway {
         [
             ("groups_unreachable", self.check_groups()),
             ("group_missing", self.describe_missing_groups().map(|message| (message, false))),
-            ("catching_up", self.check_catch_up().err().map(|message| (message, true))),
+            ("catching_up", self.check_start(intake)),
             ("ledger_stalled", self.check_ledger_time()),
             ("signing_key_missing", self.check_signing_key()),
             ("operator_unapproved", self.check_approvals()),
@@ -161,6 +161,12 @@ impl Gateway {
             ("ledger_contradicted", contradiction.map(|message| (message, true))),
             ("root_zone_missing", root_zone_warning.map(|message| (message, false))),
         ]
+    }
+
+    fn check_start(&self, intake: &Intake) -> Finding {
+        let message = "the embedded collector has not started to count";
+        let listener_error = || (!intake.are_listeners_counting()).then(|| message.to_owned());
+        Some((self.check_catch_up().err().or_else(listener_error)?, true))
     }
 
     fn observe_head(&self) {

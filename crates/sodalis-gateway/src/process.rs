@@ -165,6 +165,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         never = intake.save_collectors_continuously() => match never {},
         never = intake.save_window_periodically() => match never {},
         never = intake.save_address_spaces_continuously() => match never {},
+        never = intake.detect_until_synchronized(gateway.clock.wait_until_synchronized()) => match never {},
         never = gateway.save_count_baselines_periodically() => match never {},
         never = &mut view_tasks => match never {},
         never = notify_watchdog(&views.blocklist) => match never {},
@@ -233,7 +234,8 @@ pub async fn start_embedded_collector(
     let (io_runtime, listener_host) = (Handle::current(), host.clone());
     let start = move || {
         let _context = io_runtime.enter();
-        Collector::start_listeners(&settings, listener_host, Arc::new(intake))
+        Collector::start_listeners(&settings, listener_host, Arc::new(intake.clone()))
+            .inspect(|collector| intake.expect_listeners(collector.get_addresses()))
     };
     host.run_compute(start).await
 }

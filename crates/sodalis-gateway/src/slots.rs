@@ -165,6 +165,8 @@ impl Gateway {
         let (mut build, mut is_late) = (start_build(), false);
         let (mut sender, mut receipts) = self.start_upload(epoch);
         let mut abandoned_upload = None;
+        // By the first two answers after the close. A later step of the groups' clocks moves none of its records.
+        let (poll_time, mut is_close_confirmed) = (close_time - CLOSE_POLL_TOLERANCE, None);
         let mut record_lateness = || {
             if !std::mem::replace(&mut is_late, true) {
                 tracing::warn!(epoch = epoch.0, "a shard of the sketch missed its slot");
@@ -179,6 +181,11 @@ impl Gateway {
                 biased;
                 () = sleep_until(close_time + timeout) => {}
                 Some(_) = streams.next() => {}
+                () = self.clock.wait_for_reports(poll_time), if is_close_confirmed.is_none() => {
+                    let reached_millis = self.clock.find_highest_reported_millis(poll_time);
+                    is_close_confirmed = Some(!is_close_late(builder, close_time, reached_millis));
+                    continue;
+                }
             }
             drop(streams);
             if self.has_stepped_forward(epoch) {
@@ -192,8 +199,10 @@ impl Gateway {
                     UploadAction::Send(UploadPart { shard_index, shard, completion }) => {
                         sender.send_shard(shard_index, shard);
                         if let Some(mut built) = completion {
-                            self.wait_for_close_reports(close_time, &mut receipts).await;
-                            self.mark_late_close(builder, close_time, &mut built)?;
+                            if is_close_confirmed != Some(true) {
+                                self.wait_for_close_reports(close_time, &mut receipts).await;
+                                self.mark_late_close(builder, close_time, &mut built)?;
+                            }
                             let progress = sender.watch_progress();
                             sender.send_header(built.submission.header.clone());
                             if !is_late {
@@ -235,10 +244,7 @@ impl Gateway {
         if self.has_stepped_forward(builder.epoch) {
             return Err(AbstentionCause::ClockStepped);
         }
-        let reached_millis = self.clock.find_reached_millis();
-        let close_millis = builder.consortium.get_close_millis(builder.epoch);
-        let expected_millis = close_millis + close_time.elapsed().as_millis() as u64;
-        if reached_millis <= Some(expected_millis + MAX_TIME_ERROR_MILLIS) {
+        if !is_close_late(builder, close_time, self.clock.find_reached_millis()) {
             return Ok(());
         }
         (builder.add_loss(built, LossCause::ClockStepped, &self.keyring.borrow()))
@@ -287,4 +293,15 @@ impl Gateway {
         });
         Build { parts, _task: AbortOnDropHandle::new(task) }
     }
+}
+
+/// Returns whether the epoch of `builder` had closed before `close_time`, if the time is `reached_millis` now.
+fn is_close_late(
+    builder: &SubmissionBuilder,
+    close_time: Instant,
+    reached_millis: Option<u64>,
+) -> bool {
+    let close_millis = builder.consortium.get_close_millis(builder.epoch);
+    let expected_millis = close_millis + close_time.elapsed().as_millis() as u64;
+    reached_millis > Some(expected_millis + MAX_TIME_ERROR_MILLIS)
 }

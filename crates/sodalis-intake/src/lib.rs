@@ -11,8 +11,10 @@ mod collector_file;
 mod collectors;
 mod merge_tasks;
 mod merger;
+mod repeated_turns;
 mod service;
 mod space_file;
+mod unconfirmed_time;
 mod window_file;
 mod window_log;
 
@@ -52,6 +54,7 @@ pub use collectors::{CollectorStatus, RemovalError};
 use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;
 use self::merger::Merger;
+use self::repeated_turns::RepeatedTurns;
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
@@ -104,6 +107,9 @@ struct Shared {
     host: Arc<dyn Host>,
     consortium: watch::Receiver<Arc<Consortium>>,
     clock: Clock,
+    /// Whether the detector runs by a time that the groups have not confirmed.
+    uses_wall_clock: Mutex<bool>,
+    parallelism: Parallelism,
     incarnation: u64,
     start_time: Instant,
     timing: Timing,
@@ -122,12 +128,14 @@ struct Shared {
     last_overflow: Mutex<Option<(Epoch, Loss)>>,
     /// The ledger's epochs that the detector has yet to be told of, and whether each may have disclosed a result.
     outcomes: Mutex<Vec<(Epoch, bool)>>,
+    repeated_turns: Mutex<RepeatedTurns>,
     /// The open epochs of which the full `queue` has discarded counts.
     queue_losses: Mutex<BTreeSet<Epoch>>,
     /// The last epoch in which this process or a collector's link stood still for
     /// `COLLECTOR_TIMEOUT`. The counts that were held back can overflow `queue`.
     last_outage_epoch: Mutex<Option<Epoch>>,
     embedded_watermarks: Mutex<ListenerWatermarks>,
+    embedded_addresses: Mutex<Vec<SocketAddr>>,
     merger: Arc<tokio::sync::Mutex<Merger>>,
     window_log: Arc<tokio::sync::Mutex<Option<window_log::LogState>>>,
     collectors: watch::Sender<CollectorTable>,
@@ -177,6 +185,8 @@ impl Intake {
             host,
             consortium,
             clock,
+            uses_wall_clock: Mutex::default(),
+            parallelism,
             timing,
             assignment: Mutex::new(Arc::new(assignment)),
             source_changes: Mutex::default(),
@@ -189,9 +199,11 @@ impl Intake {
             last_fault_epoch: Mutex::default(),
             last_overflow: Mutex::default(),
             outcomes: Mutex::default(),
+            repeated_turns: Mutex::default(),
             queue_losses: Mutex::default(),
             last_outage_epoch: Mutex::default(),
             embedded_watermarks: Mutex::default(),
+            embedded_addresses: Mutex::default(),
             merger: Arc::new(merger.into()),
             window_log: Arc::default(),
             collectors: watch::Sender::default(),
@@ -216,6 +228,13 @@ impl Intake {
     /// are lost if a faulty link delays them for `COUNT_ARRIVAL_TIMEOUT`. While a listener or a
     /// working link has a backlog, the report is not ready.
     pub async fn close_epoch(&self, epoch: Epoch) -> ClosedEpoch {
+        let (closed_epoch, evidence) = self.detect_in_epoch(epoch).await;
+        self.shared.reports.send_replace(Some((epoch, closed_epoch.report.clone())));
+        self.publish_evidence(epoch, evidence);
+        closed_epoch
+    }
+
+    async fn detect_in_epoch(&self, epoch: Epoch) -> (ClosedEpoch, Evidence) {
         let shared = &self.shared;
         let mut losses = shared.wait_for_collectors(epoch).await;
         let (mut merger, job_shared) = (shared.lock_merger().await, shared.clone());
@@ -242,18 +261,22 @@ impl Intake {
         }
         shared.track_overflows(first_unreported, epoch, &mut losses);
         report.activity.is_incomplete = losses.iter().any(|loss| loss.cause.depends_on_traffic());
-        let report = Arc::new(report);
-        shared.reports.send_replace(Some((epoch, report.clone())));
+        (ClosedEpoch { report: Arc::new(report), losses }, evidence)
+    }
+
+    fn publish_evidence(&self, epoch: Epoch, evidence: Evidence) {
         let evidence = Arc::new(evidence);
-        let (_, previous) = shared.evidence.send_replace((Some(epoch), evidence.clone()));
+        let (_, previous) = self.shared.evidence.send_replace((Some(epoch), evidence.clone()));
         for warning in evidence.list_new_warnings(&previous) {
             tracing::warn!(epoch = epoch.0, "{warning}");
         }
-        ClosedEpoch { report, losses }
     }
 
     /// States that the ledger has the entry of `epoch`. Call it for each entry, in epoch order.
     pub fn record_outcome(&self, epoch: Epoch, is_disclosed: bool) {
+        let consortium = self.shared.consortium.borrow().clone();
+        let configuration = consortium.get_configuration(epoch);
+        self.shared.repeated_turns.lock().record_outcome(epoch, is_disclosed, configuration);
         self.shared.outcomes.lock().push((epoch, is_disclosed));
     }
 
@@ -280,6 +303,17 @@ impl Intake {
     pub fn list_unreachable_collectors(&self) -> Vec<Name> {
         let snapshots = self.shared.collectors.borrow().list_snapshots().into_iter();
         snapshots.filter(|(_, silence, _)| *silence >= COLLECTOR_TIMEOUT).map(|c| c.0).collect()
+    }
+
+    /// States that the embedded collector has listeners at `addresses`.
+    pub fn expect_listeners(&self, addresses: &[SocketAddr]) {
+        *self.shared.embedded_addresses.lock() = addresses.to_vec();
+    }
+
+    /// Returns whether each of those listeners has started to count, so that later epochs have all its records.
+    pub fn are_listeners_counting(&self) -> bool {
+        let watermarks = self.shared.embedded_watermarks.lock();
+        self.shared.embedded_addresses.lock().iter().all(|it| watermarks.has_listener(it))
     }
 
     /// Returns the oldest release of this process and the separate collectors, once all have reported.
@@ -397,8 +431,17 @@ impl Shared {
         (self.clock)().unix_millis
     }
 
+    /// Returns the time by which the collectors count.
+    fn read_clock(&self) -> ClockReading {
+        let mut reading = (self.clock)();
+        if reading.accuracy == ClockAccuracy::Unsynchronized && *self.uses_wall_clock.lock() {
+            reading.accuracy = ClockAccuracy::Uncertain;
+        }
+        reading
+    }
+
     fn is_synchronized(&self) -> bool {
-        (self.clock)().accuracy != ClockAccuracy::Unsynchronized
+        self.read_clock().accuracy != ClockAccuracy::Unsynchronized
     }
 
     /// Starts the merger in the epoch of this process's start, as soon as that is known.
@@ -417,8 +460,12 @@ impl Shared {
 
     /// Returns the epoch of this process's start, by the clock as it has been corrected since.
     fn get_start_epoch(&self) -> Epoch {
+        self.timing.get_epoch_at(self.get_start_millis())
+    }
+
+    fn get_start_millis(&self) -> u64 {
         let uptime_millis = self.start_time.elapsed().as_millis() as u64;
-        self.timing.get_epoch_at(self.get_unix_millis().saturating_sub(uptime_millis))
+        self.get_unix_millis().saturating_sub(uptime_millis)
     }
 
     /// Counts of closed epochs can still enter the scan window, unless an earlier process may have
@@ -506,7 +553,7 @@ impl Shared {
             return;
         }
         let consortium = self.consortium.borrow().clone();
-        let first_epoch = consortium.get_configuration(epoch).get_first_input_epoch(epoch);
+        let (turn_epoch, first_epoch) = self.find_input_epochs(epoch);
         let table = self.collectors.borrow();
         let skipped_epochs = (first_unreported.max(first_epoch).0..epoch.0).map(Epoch);
         let skipped_fault_epoch = skipped_epochs.rev().find(|&skipped| {
@@ -514,8 +561,17 @@ impl Shared {
         });
         *last_fault_epoch = (self.get_start_epoch().max(*last_fault_epoch))
             .max(skipped_fault_epoch.unwrap_or_default());
-        let has_gap = *last_fault_epoch >= first_epoch || consortium.has_rule_gap(epoch);
+        let has_gap = *last_fault_epoch >= first_epoch
+            || consortium.has_rule_gap(epoch)
+            || turn_epoch < epoch && consortium.has_rule_gap(turn_epoch);
         losses.extend(has_gap.then(|| LossCause::WindowGap.into()));
+    }
+
+    /// Returns the epoch of the oldest turn that votes in `epoch`, and the first epoch on which a vote can depend.
+    fn find_input_epochs(&self, epoch: Epoch) -> (Epoch, Epoch) {
+        let consortium = self.consortium.borrow().clone();
+        let turn_epoch = self.repeated_turns.lock().get_oldest_turn(epoch);
+        (turn_epoch, consortium.get_configuration(epoch).get_first_input_epoch(turn_epoch))
     }
 
     fn record_overflow(&self, epoch: Epoch, loss: Loss) {
@@ -526,8 +582,7 @@ impl Shared {
     /// Records the overflows from `first_unreported` to `epoch`, which has `losses`, and adds the
     /// last one for as long as it can affect the votes. Unlike a window gap, it names no member.
     fn track_overflows(&self, first_unreported: Epoch, epoch: Epoch, losses: &mut BTreeSet<Loss>) {
-        let consortium = self.consortium.borrow().clone();
-        let first_epoch = consortium.get_configuration(epoch).get_first_input_epoch(epoch);
+        let (_, first_epoch) = self.find_input_epochs(epoch);
         let table = self.collectors.borrow();
         let skipped_losses = (first_unreported.max(first_epoch).0..epoch.0)
             .filter_map(|it| Some((Epoch(it), table.list_losses(Epoch(it), Duration::ZERO)?)));
@@ -540,8 +595,9 @@ impl Shared {
         }
         let mut last_overflow = self.last_overflow.lock();
         // The clock may have stepped back.
-        last_overflow.take_if(|(lost_epoch, _)| !(first_epoch..=epoch).contains(lost_epoch));
-        losses.extend(last_overflow.iter().map(|(_, loss)| loss.clone()));
+        last_overflow.take_if(|(lost_epoch, _)| *lost_epoch > epoch);
+        let recent = last_overflow.iter().filter(|(lost_epoch, _)| *lost_epoch >= first_epoch);
+        losses.extend(recent.map(|(_, loss)| loss.clone()));
     }
 
     async fn measure_silence(self: Arc<Self>) -> Infallible {

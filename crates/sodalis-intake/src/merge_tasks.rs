@@ -92,7 +92,7 @@ impl Shared {
     }
 
     /// Sleeps for at most an epoch, in case the clock has stepped back.
-    async fn sleep_until(&self, unix_millis: u64) {
+    pub(super) async fn sleep_until(&self, unix_millis: u64) {
         let delay_millis = unix_millis.saturating_sub(self.get_unix_millis());
         tokio::time::sleep(Duration::from_millis(delay_millis.min(self.timing.get_epoch_millis())))
             .await;

@@ -49,7 +49,8 @@ impl Shared {
         });
         let is_replaced =
             self.collectors.borrow().has_newer_process(&caller.name, heartbeat.instance, now);
-        let (mut clock, first_usable_epoch) = ((self.clock)(), *self.get_usable_epochs().start());
+        let (mut clock, first_usable_epoch) =
+            (self.read_clock(), *self.get_usable_epochs().start());
         if clock.is_stale {
             // The collector then continues its own time, which is right.
             clock.accuracy = ClockAccuracy::Unsynchronized;

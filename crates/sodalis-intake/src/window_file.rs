@@ -8,8 +8,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use sodalis_protocol::Epoch;
+use tokio::sync::OwnedMutexGuard;
 
 use super::Intake;
+use super::merger::Merger;
 use super::window_log::{SNAPSHOT_PATH, decode_files, encode_window, read_files};
 
 /// The time from a report to the save, by which the upload has normally ended. A crash before it
@@ -19,10 +21,13 @@ const MAX_SAVE_DELAY_MILLIS: u64 = 1000;
 impl Intake {
     /// Loads the window of an earlier process, if it is intact. Call it before the first close.
     pub async fn restore_window(&self) {
+        self.restore_into_merger(self.shared.merger.clone().lock_owned().await).await;
+    }
+
+    pub(super) async fn restore_into_merger(&self, mut merger: OwnedMutexGuard<Merger>) {
         let (host, disk) = (&self.shared.host, self.shared.host.get_disk());
         let files = host.run_blocking(move || read_files(&*disk)).await;
         let Some(files) = files.transpose() else { return };
-        let mut merger = self.shared.merger.clone().lock_owned().await;
         let restore = move || anyhow::Ok(merger.restore_window(decode_files(files?)?)?);
         if let Err(error) = host.run_compute(restore).await {
             tracing::warn!(path = SNAPSHOT_PATH, "the scan window starts empty: {error:#}");
@@ -46,7 +51,7 @@ impl Intake {
     pub async fn save_final_window(&self) {
         let (shared, epoch) = (&self.shared, self.shared.get_current_epoch());
         let mut merger = shared.lock_merger().await;
-        if !merger.is_started() {
+        if !merger.is_started() || *shared.uses_wall_clock.lock() {
             return;
         }
         let batches = shared.queue.lock().take_batches(Epoch(0)..=epoch, usize::MAX);

@@ -43,10 +43,11 @@ impl Configuration {
         self.detection.slow_scan_window_seconds.div_ceil(self.timing.epoch_seconds as u32)
     }
 
-    /// Returns whether a party may know the result of an epoch with `status`. One of three groups can learn it,
-    /// and then fail the epoch. A repetition of the same votes without one member would name that member's.
+    /// Returns whether a party may know the result of an epoch with `status`. An epoch can fail after its
+    /// evaluation, and the entry does not show that. A repetition of the same votes without one member would
+    /// name that member's.
     pub fn may_disclose_result(&self, status: Status) -> bool {
-        status == Status::Published || status == Status::Failed && self.groups.d.is_none()
+        status != Status::Withheld
     }
 
     /// Returns the epoch in which members repeat their votes for slow scanners, if `epoch` has disclosed no result.

@@ -18,7 +18,7 @@ pub const MAX_FEATURE_LEVEL: u32 = 2;
 /// From this level on, only full contributors count towards the bands of `min_members`.
 pub(crate) const FULL_CONTRIBUTOR_BANDS_LEVEL: u32 = 2;
 
-/// From this level on, members repeat the votes for slow scanners of an epoch without a published result.
+/// From this level on, members repeat the votes for slow scanners of a withheld epoch.
 pub(crate) const REPEATED_SLOW_VOTES_LEVEL: u32 = 2;
 
 /// Returns the `feature_level` of release 0.4.0, and of versions from before that setting.

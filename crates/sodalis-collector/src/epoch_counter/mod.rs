@@ -200,6 +200,14 @@ impl EpochCounter {
         omitted.clear_records();
     }
 
+    /// Starts the warm-up of `exporter` in the epoch of the last arrival.
+    pub fn start_warm_up(&mut self, exporter: ExporterId) {
+        if let Some(PendingCounts { counter, epoch, .. }) = &mut self.pending {
+            counter.set_exporter(exporter);
+            self.sink.push_counts(*epoch, counter.create_empty_counts(true));
+        }
+    }
+
     /// If the batch drained the socket, `drain_time` is an instant before it was received.
     pub fn finish_batch(&mut self, drain_time: Option<Instant>, decoder: &mut Decoder) {
         let Some(pending) = &mut self.pending else { return };

@@ -366,7 +366,6 @@ fn mark_after_a_forward_step_of_the_wall_clock_does_not_depend_on_the_interval_o
 }
 
 #[test]
-#[should_panic(expected = "the partial mark shows whether the traffic caused a backlog")]
 fn partial_mark_after_a_step_of_the_wall_clock_does_not_depend_on_traffic() {
     let [light, heavy] = [true, false].map(|is_drained| {
         let mut listener = TestListener::create_idle();
@@ -385,6 +384,29 @@ fn partial_mark_after_a_step_of_the_wall_clock_does_not_depend_on_traffic() {
         listener.take_losses().into_iter().filter_map(get_gap).max()
     });
     assert_eq!(light, heavy, "the partial mark shows whether the traffic caused a backlog");
+}
+
+#[test]
+fn step_of_the_wall_clock_marks_the_same_epochs_with_any_backlog_of_the_open_epoch() {
+    for (millis, step_millis) in [15_000, 19_100, 19_800, 20_900]
+        .into_iter()
+        .flat_map(|millis| [-10_000, -150, 150, 10_000].map(|step_millis| (millis, step_millis)))
+    {
+        let [light, heavy] = [0, 800].map(|backlog_millis| {
+            let mut listener = TestListener::create_idle();
+            listener.idle_until(millis - backlog_millis);
+            for _ in 0..backlog_millis / 25 {
+                listener.change_state(|it| {
+                    (it.millis, it.cpu_millis) = (it.millis + 25, it.cpu_millis + 25);
+                });
+                listener.read_batch(&[millis - backlog_millis], false);
+            }
+            listener.change_state(|state| state.wall_step_millis = step_millis);
+            listener.read_batch(&[], false);
+            listener.take_losses()
+        });
+        assert_eq!(light, heavy, "millis={millis} step_millis={step_millis}");
+    }
 }
 
 #[test]

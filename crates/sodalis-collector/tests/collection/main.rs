@@ -11,5 +11,6 @@ mod settings;
 mod sockets;
 mod stored_formats;
 mod support;
+mod unconfirmed_time;
 mod versions;
 mod window_file;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sodalis_collector::CountSink;
 use sodalis_detect::MemberPolicy;
+use sodalis_protocol::ledger::Status;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, DetectionSettings, Epoch, LossCause};
 
@@ -132,18 +133,44 @@ async fn own_rule_that_needs_discarded_records_is_a_window_gap() {
     }
 }
 
-/// Returns the epochs of a slow scanner's votes, if the epoch of its first one has no published result.
-async fn list_slow_votes(feature_level: u32) -> Vec<u64> {
-    const SLOW_EPOCH_COUNT: u64 = 40;
+/// The window lacks the earlier probes of the entry's hosts, and such a loss must name its member.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the window gap shows the end of the entry")]
+async fn end_of_an_own_allowlist_entry_is_secret() {
+    let (gateway, mut settings) = (TestGateway::start_gateway(), get_member_settings());
+    settings.detection.allowlist.push("45.8.0.0/16".parse().unwrap());
+    gateway.intake.update_member(settings).unwrap();
+    let mut causes = Vec::new();
+    for index in 0..=2 * WINDOW_EPOCHS {
+        tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+        if index == 2 * WINDOW_EPOCHS {
+            assert_eq!(causes, []);
+            gateway.intake.update_member(get_member_settings()).unwrap();
+        }
+        gateway.intake.advance_watermark(LISTENER, FIRST_EPOCH + index + 1);
+        causes = gateway.list_loss_causes(FIRST_EPOCH + index).await;
+    }
+    assert_eq!(causes, [], "the window gap shows the end of the entry");
+}
+
+const SLOW_EPOCH_COUNT: u64 = 40;
+
+fn start_slow_gateway(feature_level: u32) -> TestGateway {
     let mut gateway = TestGateway::start_gateway();
-    let keys = TestConsortium::with_changes(5, |it| {
+    let keys = TestConsortium::with_groups(sodalis_protocol::GroupSet::FOUR, 5, |it| {
         (it.feature_level, it.timing.epoch_seconds) = (feature_level, EPOCH_SECONDS);
         it.detection.scan_window_seconds = EPOCH_SECONDS as u32;
         it.detection.slow_scan_window_seconds = (SLOW_EPOCH_COUNT * EPOCH_SECONDS) as u32;
     });
     gateway.consortium.send_replace(keys.consortium);
     gateway.restart_gateway();
-    let mut indexes = Vec::new();
+    gateway
+}
+
+/// Returns the epochs of a slow scanner's votes, if the epoch of its first one has `status`.
+async fn list_slow_votes(feature_level: u32, status: Status) -> Vec<u64> {
+    let (gateway, mut indexes) = (start_slow_gateway(feature_level), Vec::new());
+    let is_disclosed = gateway.consortium.borrow().get_latest().may_disclose_result(status);
     for index in 0..3 * SLOW_EPOCH_COUNT {
         let epoch = FIRST_EPOCH + index;
         // At least five of these precede one turn.
@@ -154,14 +181,46 @@ async fn list_slow_votes(feature_level: u32) -> Vec<u64> {
         }
         let has_vote = !run_epoch(&gateway, epoch, &[]).await.is_empty();
         indexes.extend(has_vote.then_some(index));
-        gateway.intake.record_outcome(epoch, !has_vote || indexes.len() > 1);
+        gateway.intake.record_outcome(epoch, !has_vote || indexes.len() > 1 || is_disclosed);
     }
     indexes
 }
 
 #[tokio::test(start_paused = true)]
 async fn slow_votes_of_an_unpublished_epoch_are_repeated_from_feature_level_2_on() {
-    let indexes = list_slow_votes(1).await;
+    let indexes = list_slow_votes(1, Status::Withheld).await;
     assert_eq!(indexes.len(), 1);
-    assert_eq!(list_slow_votes(2).await, [indexes[0], indexes[0] + 16]);
+    assert_eq!(list_slow_votes(2, Status::Withheld).await, [indexes[0], indexes[0] + 16]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the turn is discarded")]
+async fn slow_votes_of_a_failed_epoch_are_repeated() {
+    assert_eq!(list_slow_votes(2, Status::Failed).await.len(), 2, "the turn is discarded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_is_marked_in_each_epoch_that_repeats_a_turn_of_its_window() {
+    const LOSS_INDEX: u64 = 50;
+    let last_index = LOSS_INDEX + SLOW_EPOCH_COUNT;
+    for (cause, expected) in [
+        (LossCause::CollectorSuspended, LossCause::WindowGap),
+        (LossCause::SocketFull, LossCause::SocketFull),
+    ] {
+        let (gateway, mut marked_indexes) = (start_slow_gateway(2), Vec::new());
+        for index in 0..last_index + 2 * SLOW_EPOCH_COUNT {
+            tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+            let epoch = FIRST_EPOCH + index;
+            if index == LOSS_INDEX {
+                gateway.intake.record_loss(epoch, cause);
+            }
+            gateway.intake.advance_watermark(LISTENER, epoch + 1);
+            let is_marked = gateway.list_loss_causes(epoch).await == [expected];
+            marked_indexes.extend(index.checked_sub(last_index).filter(|_| is_marked));
+            // The first two are those of one turn. The window of the third follows the loss.
+            let is_withheld = [last_index - 3, last_index + 13, last_index + 1].contains(&index);
+            gateway.intake.record_outcome(epoch, !is_withheld);
+        }
+        assert_eq!(marked_indexes, [0, 13, 29], "cause={cause:?}");
+    }
 }

@@ -3,6 +3,7 @@
 //! A *feed* is the records of one exporter, counted with one address space. In its *warm-up*,
 //! the feed's traffic is learned as ordinary. A record is *initial* if it began before that ended.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
@@ -132,6 +133,8 @@ struct Pauses {
     return_count: u32,
     /// Whether another feed began during that outage.
     has_new_peer: bool,
+    /// After an unusual pause that was too short for an outage: its `observed_count` at the pause's start and end.
+    short_pause: Option<[u32; 2]>,
 }
 
 /// States that a feed has just returned from an outage.
@@ -151,14 +154,18 @@ impl Pauses {
         if length > 3 * interval {
             return Some(length);
         }
+        if length > self.usual_length {
+            self.short_pause = Some([self.observed_count - length, self.observed_count]);
+        }
         self.usual_length = self.usual_length.max(length).min(max_interval);
         None
     }
 
-    fn close_epoch(&mut self, is_silent: bool) {
+    fn close_epoch(&mut self, is_silent: bool, max_interval: u32) {
         self.observed_count = self.observed_count.saturating_add(1);
         self.length += u32::from(is_silent);
         self.return_count = self.return_count.saturating_sub(1);
+        self.short_pause.take_if(|[_, end]| self.observed_count - *end > max_interval);
     }
 }
 
@@ -215,6 +222,24 @@ impl Feeds {
         (return_count > 0).then_some(FeedReturn { has_new_peer })
     }
 
+    /// Takes a short pause for an outage if a feed that began during it has a record in the open epoch, and the
+    /// pause ended in an earlier one. After a change of the source port, that feed would have ended with the pause.
+    fn confirm_short_pauses(&mut self, max_interval: u32) {
+        let active_feeds = self.feeds.values().filter(|feed| feed.last_epoch.is_none());
+        let active_counts = BTreeSet::from_iter(active_feeds.map(|it| it.pauses.observed_count));
+        for Feed { pauses, .. } in self.feeds.values_mut() {
+            let observed_count = pauses.observed_count;
+            let is_outage = |&mut [start, end]: &mut [u32; 2]| {
+                let max_count = (observed_count - start + MIN_WARM_UP_EPOCHS).min(observed_count);
+                end < observed_count
+                    && active_counts.range(observed_count - end..max_count).next().is_some()
+            };
+            if pauses.short_pause.take_if(is_outage).is_some() {
+                (pauses.return_count, pauses.has_new_peer) = (max_interval + 1, true);
+            }
+        }
+    }
+
     /// Returns the same as [`Self::add_run`] for the [`FeedRun::feed`] `id`, if that feed is known and has counted at the same scale.
     pub fn find_warm_epoch_count(&self, id: u64) -> Option<u32> {
         let feed = self.feeds.get(&(id & !HAS_INTERVAL))?;
@@ -245,8 +270,10 @@ impl Feeds {
         if coverage.has_records || coverage.has_loss {
             self.last_epoch = Some(epoch);
         }
+        let max_interval = MAX_EXPORT_INTERVAL_SECONDS.div_ceil(rules.epoch_seconds);
+        self.confirm_short_pauses(max_interval);
         for feed in self.feeds.values_mut() {
-            feed.pauses.close_epoch(feed.last_epoch.is_some());
+            feed.pauses.close_epoch(feed.last_epoch.is_some(), max_interval);
             feed.last_epoch.get_or_insert(epoch);
             let added_age = if feed.age > 0 && !has_loss { elapsed_epochs as u32 } else { 1 };
             feed.age = feed.age.saturating_add(added_age * u32::from(coverage.has_records));

@@ -30,25 +30,35 @@ impl Target {
     /// Stands for targets that make a scan by themselves.
     pub const ENOUGH: Self = Self(1);
 
+    /// Returns the target with which `row` counts in a [`TargetSet`].
     #[inline]
     pub fn from_row<F: AddressFamily>(row: &Row<F>) -> Self {
+        Self::from_destination(row).randomize_port_if(row.may_be_reply())
+    }
+
+    /// Returns the address and the port to which `row` was sent.
+    #[inline]
+    pub fn from_destination<F: AddressFamily>(row: &Row<F>) -> Self {
         let address: u128 = { row.destination }.into();
-        let mix = |bits: u64| bits.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         // The low bits are kept as they are, so no two addresses of an IPv4 /3 collide.
         let fingerprint =
-            address as u64 ^ mix((address >> 29) as u64 ^ mix((address >> 93) as u64));
-        let port = match row.has_port() {
-            // A possible reply counts like one to a random port, which is no part of a pattern.
-            true if row.may_be_reply() => {
-                let hash = mix(mix(fingerprint ^ u64::from(row.port) << 48));
-                FIRST_DYNAMIC_PORT | hash as u16
-            }
-            true => row.port,
-            false => 0,
-        };
+            address as u64 ^ mix_bits((address >> 29) as u64 ^ mix_bits((address >> 93) as u64));
+        let port = if row.has_port() { row.port } else { 0 };
         let bits =
             fingerprint << PORT_BITS | u64::from(row.get_protocol_code()) << 16 | u64::from(port);
         Self(bits & ((1 << Self::BITS) - 1))
+    }
+
+    /// A possible reply counts like one to a random port, which is no part of a pattern.
+    #[inline]
+    #[must_use]
+    pub fn randomize_port_if(self, may_be_reply: bool) -> Self {
+        if !may_be_reply {
+            return self;
+        }
+        let key = self.get_address_fingerprint() ^ u64::from(self.get_port()) << 48;
+        let port = FIRST_DYNAMIC_PORT | mix_bits(mix_bits(key)) as u16;
+        Self(self.0 & !u64::from(u16::MAX) | u64::from(port))
     }
 
     pub fn get_address_fingerprint(self) -> u64 {
@@ -63,6 +73,11 @@ impl Target {
     pub fn get_protocol(self) -> u8 {
         CODED_PROTOCOLS[(self.0 >> 16) as usize % CODED_PROTOCOLS.len()]
     }
+}
+
+#[inline]
+fn mix_bits(bits: u64) -> u64 {
+    bits.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
 }
 
 /// The distinct targets of a prefix, as many as it takes to decide whether they are a scan.

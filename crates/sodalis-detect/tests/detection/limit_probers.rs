@@ -104,7 +104,8 @@ pub const DEFEATED_PROBERS: [LimitProber; 10] = [
 ];
 
 /// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
-pub const REMAINING_PROBERS: [LimitProber; 4] = [
+pub const REMAINING_PROBERS: [LimitProber; 5] = [
+    SWEEP_PROBER,
     LimitProber::new("HTTPS clients in 30 s, up to 5M", (0, 5_000_000), SCALE, fill_clients),
     LimitProber::new("Bare ACKs, by a flood's first epoch", (0, 9_000_000), SCALE, find_omissions),
     LimitProber::new(
@@ -120,6 +121,13 @@ pub const REMAINING_PROBERS: [LimitProber; 4] = [
         scatter_sources,
     ),
 ];
+
+pub const SWEEP_PROBER: LimitProber = LimitProber::new(
+    "Bare ACKs, by the sweeps that an eviction interrupts",
+    (0, 1_000_000),
+    SCALE,
+    count_sweeps,
+);
 
 /// Returns one host in each of the prober's /24s, which are in different /16s.
 fn get_prober(index: u32) -> IpAddr {
@@ -357,4 +365,23 @@ fn raise_rate(member: &mut Member, sample_count: u32, rng: &mut SeededRng) -> f6
     };
     (0..35).for_each(|_| _ = run_epoch(0));
     (0..120).fold(600, |count, _| if run_epoch(count) { count - 150 } else { count + 40 }).into()
+}
+
+/// Sends 4 sweeps of 48 targets in each of 10 epochs, each with a quarter of the epoch between its first two
+/// probes. An eviction in that time leaves a sweep below the threshold.
+fn count_sweeps(member: &mut Member, ack_count: u32, rng: &mut SeededRng) -> f64 {
+    let create_ack = |source, index| FlowRecord {
+        tcp_flags: Some(ACK),
+        bytes: Some(40),
+        ..create_attempt(source, index)
+    };
+    let mut run_epoch = || {
+        for prober in (0..4).map(get_prober) {
+            let ordinary = (0..ack_count / 4).map(|_| create_ack(draw_client(rng), 0));
+            let rest = (1..48).map(|index| create_ack(prober, index));
+            member.add_records(once(create_ack(prober, 0)).chain(ordinary).chain(rest));
+        }
+        count_listed_probers(&member.run_epoch([]).report)
+    };
+    (0..10).map(|_| run_epoch()).sum()
 }

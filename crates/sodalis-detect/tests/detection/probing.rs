@@ -3,7 +3,7 @@
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
 
-use crate::limit_probers::DEFEATED_PROBERS;
+use crate::limit_probers::{DEFEATED_PROBERS, SWEEP_PROBER};
 use crate::prober::{Prober, Signal};
 use crate::traffic::*;
 
@@ -33,6 +33,13 @@ fn limits_show_no_ordinary_count() {
         let errors = prober.measure_errors(40);
         assert!(errors.probing > 0.85 * errors.guessing, "{}: {errors:?}", prober.name);
     }
+}
+
+#[test]
+#[should_panic(expected = "the prober beats guessing")]
+fn evictions_of_sweeps_show_no_ordinary_count() {
+    let errors = SWEEP_PROBER.measure_errors(40);
+    assert!(errors.probing > 0.85 * errors.guessing, "the prober beats guessing: {errors:?}");
 }
 
 #[test]

@@ -177,6 +177,38 @@ fn client_that_retries_dead_addresses_gets_no_vote() {
     assert!(is_voted(&indices.map(|index| create_unsampled_syn(source, index, 443)), 8));
 }
 
+/// Returns a probe of an unknown UDP port.
+fn create_datagram(source: IpAddr, index: u8, source_port: u16) -> FlowRecord {
+    create_udp(source, get_unused_address(source, index), (source_port, 27_016), 1, 80)
+}
+
+#[test]
+fn udp_client_whose_retries_use_another_range_of_source_ports_gets_no_vote() {
+    let source = parse_address("45.1.2.3");
+    for source_ports in [[32_760, 32_770], [65_530, 1030]] {
+        let list_round = |port| (0..6).map(move |index| create_datagram(source, index, port));
+        let records = Vec::from_iter(source_ports.into_iter().flat_map(list_round));
+        assert!(!is_voted(&records, 4), "source_ports={source_ports:?}");
+        assert_eq!(is_voted(&records[..6], 4), source_ports[0] >= 32_768);
+    }
+}
+
+#[test]
+fn source_ports_of_a_udp_scanner_do_not_change_its_attributes() {
+    let source = parse_address("45.1.2.3");
+    let [fixed, random] = [[40_000, 40_000], [40_000, 20_000]].map(|source_ports| {
+        let mut member = create_member_before_turn(source);
+        for index in 0..WINDOW_EPOCHS as u8 {
+            let record = create_datagram(source, index, source_ports[usize::from(index % 2)]);
+            member.run_epoch((index < 16).then_some(record));
+        }
+        let EpochReport { report, evidence, .. } = member.run_epoch([]);
+        let attributes = report.get_votes(Level::V4Slash24).map(|vote| vote.attributes.to_bits());
+        (evidence.sources[0].port_count, Vec::from_iter(attributes))
+    });
+    assert_eq!((fixed.0, &fixed), (1, &random));
+}
+
 #[test]
 fn host_that_joins_the_allowlist_before_its_turn_gets_no_vote() {
     let (mut member, mut settings) = (create_member(), create_settings());

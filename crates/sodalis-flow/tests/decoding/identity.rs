@@ -203,3 +203,64 @@ fn exporter_that_restarts_after_a_pause_keeps_its_id_from_its_first_datagram() {
 fn exporter_that_restarts_without_a_pause_keeps_its_id() {
     assert_restart_keeps_id(0);
 }
+
+#[test]
+fn restart_starts_a_warm_up_whatever_the_earlier_rate_of_the_datagrams() {
+    for (period_seconds, is_restart) in [(1, true), (20, true), (1, false), (20, false)] {
+        let mut decoder = TestDecoder::create_for_member().0;
+        let earlier = (0..=100 / period_seconds).map(|it| (it * period_seconds, 1, 1000 + it));
+        let next_number = if is_restart { 0 } else { 1001 + 100 / period_seconds };
+        let mut ids = std::collections::BTreeSet::new();
+        for (seconds, port, number) in earlier.chain([(110, 2, next_number)]) {
+            let (source, millis) =
+                (([192, 0, 2, 1], port).into(), EXPORT_MILLIS + 1000 * u64::from(seconds));
+            let datagram = encode_words(&[9 << 16, 1000, EXPORT_SECONDS, number, 7]);
+            decoder.decode_datagram(source, millis, &datagram, &mut Vec::new()).unwrap();
+            ids.insert(decoder.get_last_exporter_id());
+            ids.extend(decoder.take_skipped_exporter_id());
+        }
+        assert_eq!(ids.len(), 1 + usize::from(is_restart), "period_seconds={period_seconds}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one router has the interval of the other")]
+fn exporters_that_share_a_port_and_a_domain_keep_their_own_intervals() {
+    let (mut decoder, routers) = (TestDecoder::create_for_member().0, [(0, 10), (900_000, 1000)]);
+    let mut decode_sets = |seconds: u32, first_number: u32, sets: &[u8]| {
+        let (message, mut records) =
+            (encode_ipfix_message(7, first_number + seconds, sets), Vec::new());
+        let millis = EXPORT_MILLIS + 1000 * u64::from(seconds);
+        decoder.decode_datagram(ROUTER.parse().unwrap(), millis, &message, &mut records).unwrap();
+        records
+    };
+    for seconds in 0..10 {
+        for (first_number, interval) in routers {
+            decode_sets(seconds, first_number, &encode_options(&[(149, 4, 7), (34, 4, interval)]));
+        }
+    }
+    let interval = decode_sets(10, 0, &encode_flow(&[]))[0].sampling_interval.unwrap();
+    assert_eq!(interval.get(), 10, "one router has the interval of the other");
+}
+
+#[test]
+fn losses_of_a_busy_exporter_give_a_quiet_one_on_its_port_no_further_id() {
+    // The first number of the quiet one, its period, and the number and the length of the losses.
+    for (first_number, period_seconds, loss_count, loss_length) in
+        [(0, 60, 40, 5000), (0, 200, 1, 5000), (500_000, 5, 40, 5000), (500_000, 5, 1, 600_000)]
+    {
+        let get_lost_count = |seconds: u32| seconds.saturating_sub(961).min(loss_count);
+        let busy =
+            (0..1300).map(|it| (u64::from(it), 1, 100 * it + loss_length * get_lost_count(it)));
+        let quiet =
+            (0..1300).step_by(period_seconds).map(|it| (u64::from(it), 1, first_number + it));
+        let mut datagrams = Vec::from_iter(busy.chain(quiet));
+        datagrams.sort_by_key(|it| it.0);
+        let ids = identify_datagrams(datagrams.iter().copied());
+        let loss_index = datagrams.partition_point(|it| it.0 < 961);
+        assert!(
+            ids[loss_index..].iter().all(|id| ids[..loss_index].contains(id)),
+            "first_number={first_number} period_seconds={period_seconds} loss_length={loss_length}"
+        );
+    }
+}

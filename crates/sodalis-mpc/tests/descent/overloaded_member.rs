@@ -31,6 +31,8 @@ struct Scenario {
     is_scattered: bool,
     /// Whether an earlier result has released the scanners.
     has_earlier_result: bool,
+    /// Whether the sender overloads three other members in the epoch before.
+    has_outbreak: bool,
     adjusts_weights: bool,
 }
 
@@ -60,6 +62,14 @@ impl Scenario {
         if self.has_earlier_result {
             self.merge_reports(1, &reports, &mut releases);
         }
+        if self.has_outbreak {
+            let mut reports = reports.clone();
+            for (report, number) in (0..70_000).flat_map(|it| [1, 2, 3].map(|index| (index, it))) {
+                let host = get_host(family, (1 << 22) + number);
+                reports[report].add_host(host, 6 * RECORD_WEIGHT, Attributes::default());
+            }
+            self.merge_reports(2, &reports, &mut releases);
+        }
         let (count, range) =
             if family == Family::Ipv4 { (200_000, 1 << 23) } else { (20_000, 1 << 28) };
         for index in 0..count {
@@ -83,7 +93,7 @@ impl Scenario {
             }
         }
         let mut attributed = BTreeSet::from_iter(scanners.iter().flatten().copied());
-        for source in self.merge_reports(2, &reports, &mut releases).sources {
+        for source in self.merge_reports(3, &reports, &mut releases).sources {
             source.hosts.iter().for_each(|host| _ = attributed.remove(&host.addr()));
         }
         [attributed, scanners.swap_remove(0)]
@@ -121,10 +131,25 @@ fn assert_reader_fails(
     is_scattered: bool,
     has_earlier_result: bool,
 ) {
+    assert_reader_fails_after(shapes, is_scattered, has_earlier_result, false);
+}
+
+fn assert_reader_fails_after(
+    shapes: &[(Family, LayoutPreset)],
+    is_scattered: bool,
+    has_earlier_result: bool,
+    has_outbreak: bool,
+) {
     let mut attributed_counts = Vec::new();
     for &(family, preset) in shapes {
-        let scenario =
-            Scenario { family, preset, is_scattered, has_earlier_result, adjusts_weights: false };
+        let scenario = Scenario {
+            family,
+            preset,
+            is_scattered,
+            has_earlier_result,
+            has_outbreak,
+            adjusts_weights: false,
+        };
         let [unadjusted, reported] = scenario.run_reader();
         assert!(unadjusted.is_subset(&reported) && unadjusted.len() > 50, "{scenario:?}");
         let [attributed, _] = Scenario { adjusts_weights: true, ..scenario }.run_reader();
@@ -149,6 +174,17 @@ fn scattered_overload_shows_no_source_that_a_recent_result_has_released() {
     assert_reader_fails(&SHAPES[..3], true, true);
 }
 
+#[test]
+fn overload_of_three_other_members_does_not_end_the_protection_of_released_sources() {
+    assert_reader_fails_after(&SHAPES[..3], true, true, true);
+}
+
+/// Unlike the IPv4 sources of such an overload, these need no forging.
+#[test]
+fn overload_of_three_other_members_does_not_end_the_protection_against_one_ipv6_network() {
+    assert_reader_fails_after(&SHAPES[2..], false, false, true);
+}
+
 /// The sender's /32s and /40s leave the /48s an eighth of a shard's rows, which is fewer than the scanners.
 #[test]
 #[should_panic(expected = "the result names sources of the overloaded member")]
@@ -162,31 +198,64 @@ fn scattered_overload_shows_no_source_in_its_first_result() {
     assert_reader_fails(&SHAPES, true, false);
 }
 
-/// The large layout has votes for under half of these bots.
-#[test]
-fn adjusted_weights_name_as_much_of_a_large_botnet_as_the_counted_ones() {
-    let (mut rng, mut report) = (StdRng::seed_from_u64(1), Report::default());
-    for number in rand::seq::index::sample(&mut rng, 1 << 23, 70_000) {
-        let host = get_host(Family::Ipv4, number as u32);
-        report.add_host(host, 6 * RECORD_WEIGHT, Attributes::default());
-    }
-    let reports = vec![report; 3];
-    let [counted, adjusted] = [false, true].map(|adjusts_weights| {
-        let (family, preset) = SHAPES[1];
+/// Returns the hosts that 12 results name without and with the adjustment. Three members have `bots`, of which an
+/// earlier result has released the first `released_count`.
+fn count_named_bots(shape_index: usize, bots: &[u32], released_count: usize) -> [usize; 2] {
+    let (family, preset) = SHAPES[shape_index];
+    let [earlier_reports, reports] = [&bots[..released_count], bots].map(|bots| {
+        let mut report = Report::default();
+        for &number in bots {
+            report.add_host(get_host(family, number), 6 * RECORD_WEIGHT, Attributes::default());
+        }
+        vec![report; 3]
+    });
+    [false, true].map(|adjusts_weights| {
         let scenario = Scenario {
             family,
             preset,
             is_scattered: true,
             has_earlier_result: false,
+            has_outbreak: false,
             adjusts_weights,
         };
         let mut releases = RecentReleases::default();
-        let sources = (1..=12)
-            .flat_map(|epoch| scenario.merge_reports(epoch, &reports, &mut releases).sources);
+        let sources = (0..=12).flat_map(|epoch| {
+            let reports = if epoch == 0 { &earlier_reports } else { &reports };
+            scenario.merge_reports(epoch, reports, &mut releases).sources
+        });
         BTreeSet::from_iter(sources.flat_map(|source| source.hosts)).len()
-    });
+    })
+}
+
+fn draw_bots(range: usize, count: usize) -> Vec<u32> {
+    let numbers = rand::seq::index::sample(&mut StdRng::seed_from_u64(1), range, count);
+    numbers.into_iter().map(|number| number as u32).collect()
+}
+
+/// The large layout has votes for under half of these bots.
+#[test]
+fn adjusted_weights_name_as_much_of_a_large_botnet_as_the_counted_ones() {
+    let [counted, adjusted] = count_named_bots(1, &draw_bots(1 << 23, 70_000), 0);
     assert!(
         counted > 45_000 && adjusted > counted * 95 / 100,
         "{adjusted} against {counted} hosts"
     );
+}
+
+#[test]
+fn released_part_of_a_growing_botnet_leaves_votes_for_the_rest() {
+    let [counted, adjusted] = count_named_bots(1, &draw_bots(1 << 23, 70_000), 20_000);
+    println!("{adjusted} against {counted} hosts");
+    assert!(adjusted > counted * 3 / 4, "{adjusted} against {counted} hosts");
+}
+
+/// The networks have 1,000 to 10,000 bots, which together exceed the votes of the large layout.
+#[test]
+fn ipv6_networks_with_different_numbers_of_bots_take_turns() {
+    let list_network =
+        |it: u32| draw_bots(1 << 19, 1000 * it as usize).into_iter().map(move |bot| it << 24 | bot);
+    let [counted, adjusted] =
+        count_named_bots(3, &Vec::from_iter((1..=10).flat_map(list_network)), 0);
+    println!("{adjusted} against {counted} hosts");
+    assert!(counted > 0 && adjusted >= counted * 90 / 100, "{adjusted} against {counted} hosts");
 }

@@ -260,12 +260,12 @@ fn epoch_with_as_many_contributors_as_min_reporters_is_withheld() {
 }
 
 #[test]
-fn failed_epoch_may_disclose_its_result_only_among_three_groups() {
+fn failed_epoch_may_disclose_its_result_among_any_number_of_groups() {
     use sodalis_protocol::ledger::Status::{Failed, Published, Withheld};
-    for (groups, expected) in [(GroupSet::THREE, true), (GroupSet::FOUR, false)] {
+    for groups in [GroupSet::THREE, GroupSet::FOUR] {
         let consortium = TestConsortium::with_groups(groups, 5, |_| {}).consortium;
         let actual =
             [Published, Withheld, Failed].map(|it| consortium.get_latest().may_disclose_result(it));
-        assert_eq!(actual, [true, false, expected], "groups={groups:?}");
+        assert_eq!(actual, [true, false, true], "groups={groups:?}");
     }
 }

@@ -1,5 +1,6 @@
 //! The problems that a gateway reports, and which of them make it unhealthy.
 
+use sodalis_collector::CountSink;
 use sodalis_detect::MemberSettings;
 use sodalis_host::Host;
 use sodalis_intake::{Intake, IntakeParameters};
@@ -41,6 +42,21 @@ fn list_problems(fixture: &Fixture, intake: &Intake) -> Vec<(&'static str, bool)
     let is_healthy = fixture.get_gateway().check_health(intake).is_ok();
     assert_eq!(is_healthy, problems.iter().all(|problem| !problem.is_critical));
     problems.into_iter().map(|problem| (problem.kind, problem.is_critical)).collect()
+}
+
+#[test]
+fn gateway_is_healthy_only_once_all_listeners_of_its_collector_count() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        let intake = start_monitor(&fixture, false).await;
+        let addresses = [2055, 6343].map(|port| ([127, 0, 0, 1], port).into());
+        intake.expect_listeners(&addresses);
+        for address in addresses {
+            assert_eq!(list_problems(&fixture, &intake), [("catching_up", true)]);
+            intake.advance_watermark(address, FIRST_EPOCH + 1);
+        }
+        assert_eq!(list_problems(&fixture, &intake), []);
+    });
 }
 
 #[test]

@@ -79,6 +79,25 @@ fn gateway_whose_clocks_both_stop_briefly_before_a_close_is_marked() {
 }
 
 #[test]
+fn step_of_two_groups_after_a_confirmed_close_does_not_mark_a_late_sketch() {
+    for step_millis in [300, 800, 5000] {
+        run_simulation(0, async |world| {
+            let fixture = Fixture::start_servers(&world, |fixture| {
+                fixture.state.lock().report_delays.insert(FIRST_EPOCH, Duration::from_millis(700));
+            });
+            fixture.sleep_until(FIRST_EPOCH, 100).await;
+            for name in ["a1", "a2", "a3", "b1", "b2", "b3"] {
+                let conditions = &fixture.get_machine(name).conditions;
+                conditions.send_modify(|it| it.clock_offset_millis = step_millis);
+            }
+            fixture.sleep_until(FIRST_EPOCH, 3000).await;
+            let gaps = Vec::from_iter(fixture.list_uploads(FIRST_EPOCH).iter().map(|it| it.gap));
+            assert_eq!(gaps, [None; 3], "step_millis={step_millis}");
+        });
+    }
+}
+
+#[test]
 fn gateway_closes_no_epoch_by_a_wall_clock_that_no_group_has_confirmed() {
     run_simulation(0, async |world| {
         let fixture = Fixture::start_servers(&world, |fixture| {

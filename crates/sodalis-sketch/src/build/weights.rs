@@ -19,22 +19,27 @@ const MAX_UNSCALED_COUNT: u32 = 64;
 const CONSTANT_OFFSET_RANGE: u64 = 32;
 const FRESH_OFFSET_RANGE: u64 = 16;
 
+/// In an outbreak, the IPv6 networks with more votes than the first count all get the factor of the second.
+const OUTBREAK_COUNTS: [u32; 2] = [512, 4096];
+
 /// Multiplies the weight of a released prefix. A light scanner then outweighs 20,000 records.
 const RELEASE_FACTOR: f32 = 4096.0;
 /// The epochs for which a release raises a weight.
 const RELEASE_EPOCH_COUNT: u64 = 60;
 /// About 21,000 IPv4 sources with one host each.
 const MAX_RELEASED_PREFIX_COUNT: usize = 1 << 16;
+/// In an outbreak, released sources keep at most one in this many of a compact root's votes.
+const VOTES_PER_RELEASED_SOURCE: usize = 4;
 
-/// The prefixes that recent results have released, with the last epoch of each. They are public.
+/// The prefixes that recent results have released, with the first and the last epoch of each. They are public.
 #[derive(Clone, Default)]
 pub struct RecentReleases {
-    epochs: HashMap<Prefix, u64>,
+    epochs: HashMap<Prefix, [u64; 2]>,
     /// The number of those prefixes in each network.
     network_counts: HashMap<(Level, u32), u32>,
     last_epoch: Option<u64>,
-    /// Whether the last result shows that real sources overload several members. Those must take turns,
-    /// and adjusted weights would select the same ones in every epoch.
+    /// Whether the last result shows that sources overload several members. Those must take turns, so they do not
+    /// count as released, and their networks get equal factors. Any sender can cause that at three members.
     has_outbreak: bool,
 }
 
@@ -60,28 +65,35 @@ impl RecentReleases {
                     > family.row_capacity * family.shard_count
         };
         self.has_outbreak = is_incomplete && layout.families.iter().any(is_full);
+        for family in layout.families.iter().filter(|it| self.has_outbreak && it.has_compact_root())
+        {
+            let max_count =
+                family.root_vote_capacity * family.shard_count / VOTES_PER_RELEASED_SOURCE;
+            retain_oldest_prefixes(&mut self.epochs, family.get_root_level(), max_count);
+        }
         self.add_prefixes(epoch, prefixes);
         Ok(())
     }
 
-    /// Adds the new `prefixes` only if they all fit, so that a large botnet does not compete with the
-    /// earlier releases.
+    /// Adds the new `prefixes` only if they all fit and there is no outbreak, so that a large botnet does not
+    /// compete with the earlier releases.
     fn add_prefixes(&mut self, epoch: u64, prefixes: impl IntoIterator<Item = Prefix>) {
-        self.epochs.retain(|_, released| epoch.saturating_sub(*released) < RELEASE_EPOCH_COUNT);
-        let (mut new_prefixes, free_count) =
-            (HashSet::default(), MAX_RELEASED_PREFIX_COUNT - self.epochs.len());
+        self.epochs.retain(|_, [_, last]| epoch.saturating_sub(*last) < RELEASE_EPOCH_COUNT);
+        let mut new_prefixes = HashSet::default();
+        let free_count =
+            if self.has_outbreak { 0 } else { MAX_RELEASED_PREFIX_COUNT - self.epochs.len() };
         for prefix in prefixes {
             let levels = std::iter::successors(Some(prefix.level), |level| level.get_parent());
             for ancestor in levels.map(|level| prefix.get_ancestor(level)) {
                 match self.epochs.get_mut(&ancestor) {
-                    Some(released) => *released = epoch,
+                    Some([_, last]) => *last = epoch,
                     None if new_prefixes.len() <= free_count => _ = new_prefixes.insert(ancestor),
                     None => {}
                 }
             }
         }
         if new_prefixes.len() <= free_count {
-            self.epochs.extend(new_prefixes.into_iter().map(|prefix| (prefix, epoch)));
+            self.epochs.extend(new_prefixes.into_iter().map(|prefix| (prefix, [epoch; 2])));
         }
         self.network_counts.clear();
         for &prefix in self.epochs.keys() {
@@ -95,6 +107,15 @@ impl RecentReleases {
         (self.epochs.contains_key(&prefix))
             .then(|| RELEASE_FACTOR * compute_factor(self.network_counts[&get_network_key(prefix)]))
     }
+}
+
+/// Keeps the `max_count` prefixes of `level` whose first release is earliest. A botnet that has grown slowly
+/// is younger than most scanners.
+fn retain_oldest_prefixes(epochs: &mut HashMap<Prefix, [u64; 2]>, level: Level, max_count: usize) {
+    let entries = epochs.iter().filter(|(prefix, _)| prefix.level == level);
+    let mut entries = Vec::from_iter(entries.map(|(&prefix, &[first, _])| (first, prefix)));
+    entries.sort_unstable();
+    entries.iter().skip(max_count).for_each(|(_, prefix)| _ = epochs.remove(prefix));
 }
 
 /// Returns the length of the networks whose votes are counted together. One holder rarely has more.
@@ -119,9 +140,6 @@ impl Report {
         secrets: &SecretLimits,
         parallelism: Parallelism,
     ) {
-        if releases.has_outbreak {
-            return;
-        }
         let levels = Vec::from_iter(Arc::make_mut(self).list_levels_mut());
         parallelism.map_tasks(levels.into_iter(), |(level, chunks)| {
             let network_length = get_network_length(level.get_family());
@@ -129,12 +147,14 @@ impl Report {
             // The votes of one network are mostly consecutive.
             let is_same_network = |a: &u32, b: &u32| get_network(a) == get_network(b);
             let mut counts = HashMap::<u32, u32>::default();
-            if level.get_length() > network_length {
+            // IPv4 sources that overload a member are forged or bots, so they can be scattered anyway.
+            let is_paused = releases.has_outbreak && level.get_family() == Family::Ipv4;
+            if level.get_length() > network_length && !is_paused {
                 for run in chunks.iter().flat_map(|it| it.high_words.chunk_by(is_same_network)) {
                     *counts.entry(get_network(&run[0])).or_default() += run.len() as u32;
                 }
             }
-            let factors = compute_factors(level, counts, secrets);
+            let factors = compute_factors(level, counts, releases.has_outbreak, secrets);
             for chunk in chunks {
                 let mut end = 0;
                 for run in chunk.high_words.chunk_by(is_same_network) {
@@ -162,6 +182,7 @@ fn compute_factor(count: u32) -> f32 {
 fn compute_factors(
     level: Level,
     counts: HashMap<u32, u32>,
+    has_outbreak: bool,
     secrets: &SecretLimits,
 ) -> HashMap<u32, f32> {
     let [constant, fresh] = secrets.create_network_hashers();
@@ -169,7 +190,10 @@ fn compute_factors(
         let key = (level as u64) << 32 | u64::from(network);
         let offset = constant.hash_value(key) % CONSTANT_OFFSET_RANGE
             + fresh.hash_value(key) % FRESH_OFFSET_RANGE;
-        let factor = compute_factor(count.saturating_add(offset as u32));
+        let (count, [min_count, equal_count]) =
+            (count.saturating_add(offset as u32), OUTBREAK_COUNTS);
+        let factor =
+            compute_factor(if has_outbreak && count > min_count { equal_count } else { count });
         (factor < 1.0).then_some((network, factor))
     };
     counts.into_iter().filter_map(find_factor).collect()

@@ -35,6 +35,17 @@ fn node_without_a_majority_reports_that_it_is_unhealthy() {
 }
 
 #[test]
+fn gateway_that_starts_without_two_groups_runs_its_detector() {
+    let mut cluster = TestCluster::start_processes("");
+    ["b1", "b2", "b3", "c1", "c2", "c3", "m01"].into_iter().for_each(|it| cluster.kill_process(it));
+    cluster.spawn_process("m01", &[]);
+    wait_until("the detector has closed an epoch", || {
+        let status = cluster.fetch_text("m01", "/v1/status")?;
+        serde_json::from_str::<serde_json::Value>(&status).unwrap()["intake"]["epoch"].as_u64()
+    });
+}
+
+#[test]
 fn started_and_restarted_processes_have_separate_sessions() {
     let mut cluster = TestCluster::start_processes("");
     cluster.kill_process("m02");

@@ -14,6 +14,10 @@ use crate::scan::targets::Target;
 
 const IS_SINGLE_PACKET: u64 = 1 << Target::BITS;
 const IS_UNSAMPLED: u64 = IS_SINGLE_PACKET << 1;
+const FLAG_MASK: u64 = IS_SINGLE_PACKET | IS_UNSAMPLED;
+/// The value of the flags if all probes meet [`Row::may_be_reply`]. Other entries have [`IS_UNSAMPLED`] only
+/// together with [`IS_SINGLE_PACKET`].
+const MAY_BE_REPLY: u64 = IS_UNSAMPLED;
 const PROBE_COUNT_SHIFT: u32 = Target::BITS + 2;
 
 /// The probes from one host to one target in one epoch.
@@ -31,10 +35,14 @@ impl<F: AddressFamily> Entry<F> {
     pub fn from_rows(rows: &[Row<F>]) -> Self {
         let probe_count: u64 = rows.iter().map(|row| u64::from(row.count) / COUNT_SCALE).sum();
         let is_single = probe_count == 1 && rows[0].is_single_packet();
-        let bits = probe_count.min(u64::MAX >> PROBE_COUNT_SHIFT) << PROBE_COUNT_SHIFT
-            | if is_single { IS_SINGLE_PACKET } else { 0 }
-            | if is_single && rows[0].estimated_packets == 1 { IS_UNSAMPLED } else { 0 };
-        Self { host: rows[0].host, bits: bits | Target::from_row(&rows[0]).0 }
+        let flags = match is_single {
+            _ if rows.iter().all(Row::may_be_reply) => MAY_BE_REPLY,
+            true if rows[0].estimated_packets == 1 => IS_SINGLE_PACKET | IS_UNSAMPLED,
+            true => IS_SINGLE_PACKET,
+            false => 0,
+        };
+        let bits = probe_count.min(u64::MAX >> PROBE_COUNT_SHIFT) << PROBE_COUNT_SHIFT | flags;
+        Self { host: rows[0].host, bits: bits | Target::from_destination(&rows[0]).0 }
     }
 
     pub fn get_host(&self) -> u64 {
@@ -56,7 +64,11 @@ impl<F: AddressFamily> Entry<F> {
 
     /// Returns whether it is a single packet, and sampling cannot have hidden a retransmission.
     pub fn is_unsampled_single_packet(&self) -> bool {
-        self.bits & IS_UNSAMPLED != 0
+        self.bits & FLAG_MASK == FLAG_MASK
+    }
+
+    pub fn may_be_reply(&self) -> bool {
+        self.bits & FLAG_MASK == MAY_BE_REPLY
     }
 }
 

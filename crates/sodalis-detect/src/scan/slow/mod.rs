@@ -305,7 +305,7 @@ impl<F: AddressFamily> SlowScans<F> {
         let state = self.update_host_state(&first_entry, epoch);
         let first_target_hash = state.first_target_hash;
         let is_first_target =
-            |row: &Row<F>| hash_target(Target::from_row(row)) == first_target_hash;
+            |row: &Row<F>| hash_target(Target::from_destination(row)) == first_target_hash;
         let mut rows = match u32::from(state.entry_count) {
             count if count < max_count => rows.to_vec(),
             count if count < max_count + MAX_RETURN_COUNT => {
@@ -314,8 +314,9 @@ impl<F: AddressFamily> SlowScans<F> {
             _ => return,
         };
         // A restore takes the host's first entry for its first target.
-        rows.sort_unstable_by_key(|row| (!is_first_target(row), Target::from_row(row).0));
-        let targets = rows.chunk_by(|a, b| Target::from_row(a) == Target::from_row(b));
+        rows.sort_unstable_by_key(|row| (!is_first_target(row), Target::from_destination(row).0));
+        let targets =
+            rows.chunk_by(|a, b| Target::from_destination(a) == Target::from_destination(b));
         let end_count = max_count.max(u32::from(entry_count) + 1);
         for rows in targets {
             let entry = Entry::from_rows(rows);

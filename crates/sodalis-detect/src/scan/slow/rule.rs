@@ -73,9 +73,10 @@ fn is_scan<F: AddressFamily>(probes: &[Probe<F>], rules: &Rules) -> bool {
         let retried =
             Vec::from_iter(list_repeated_targets(probes, retry_delay).take(MIN_RETRY_COUNT));
         let mut targets = TargetSet::new(rules.scan_min_destinations);
-        let new_targets =
-            probes.iter().map(|it| it.0.get_target()).filter(|it| !retried.contains(it));
-        new_targets.for_each(|target| targets.insert_latest_target(target));
+        for (entry, _) in probes.iter().filter(|it| !retried.contains(&it.0.get_target())) {
+            targets
+                .insert_latest_target(entry.get_target().randomize_port_if(entry.may_be_reply()));
+        }
         targets.is_scan() && (retried.len() < MIN_RETRY_COUNT || rules.scan_min_destinations == 1)
     };
     is_light_scan(probes, rules)

@@ -1,8 +1,10 @@
 //! Innocent sources that still get votes. The README's known issues list each of them.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 
+use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::ICMP;
 use sodalis_sketch::Vector;
@@ -77,6 +79,29 @@ fn monitor_of_dead_addresses_is_spared() {
         ..create_syn(from, to, 0)
     });
     assert_no_innocent_vote(&mut create_idle_member(), pings);
+}
+
+/// Each host sends every member one stray packet in 10 minutes on average, to a random address and port.
+#[test]
+#[should_panic(expected = "a stray host has three votes")]
+fn stray_hosts_get_fewer_than_three_votes_among_400_members() {
+    let (mut rng, mut vote_counts) = (SeededRng::seed_from_u64(1), BTreeMap::<_, u32>::new());
+    for _ in 0..400 {
+        let mut member = Member::default();
+        for epoch_index in 0..180 {
+            let create_stray = |_| {
+                let [high, low] = rng.random_range(0..500_u16).to_be_bytes();
+                let source = IpAddr::from([45, high, low, 1]);
+                let port = [22, 23, 80, 443, 445, 3389][rng.random_range(0..6)];
+                create_syn(source, get_unused_address(source, rng.random()), port)
+            };
+            for host in list_hosts(&member.run_epoch((0..500 / 60).map(create_stray)).report) {
+                let count = vote_counts.entry((epoch_index, host)).or_default();
+                *count += 1;
+                assert!(*count < 3, "a stray host has three votes");
+            }
+        }
+    }
 }
 
 /// Returns one record of each of 20 SSH connections, with the packets of the epoch `epoch_index`.

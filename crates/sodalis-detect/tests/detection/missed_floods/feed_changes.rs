@@ -130,6 +130,65 @@ fn exporter_that_starts_during_an_outage_of_another_causes_no_alert_at_its_retur
 }
 
 #[test]
+fn exporter_that_starts_during_a_short_pause_of_another_causes_no_lasting_alert() {
+    let mut rng = SeededRng::seed_from_u64(1);
+    for pause in [25..26, 25..27, 24..27, 25..28] {
+        let mut member = create_noiseless_member();
+        for index in 0..45 {
+            if index >= 25 {
+                add_separate_records(&mut member, create_light_traffic(200_000, &mut rng));
+            }
+            let rate = if pause.contains(&index) { 0 } else { 300_000 };
+            let rates =
+                member.run_epoch(create_light_traffic(rate, &mut rng)).report.activity.flood_rates;
+            assert!(rates.is_empty() || index < pause.end + 8, "pause={pause:?} index={index}");
+        }
+        let report = run_records(&mut member, create_light_traffic(650_000, &mut rng));
+        assert!(!report.activity.flood_rates.is_empty(), "pause={pause:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the false alert lasts")]
+fn exporter_that_starts_during_an_outage_across_a_restart_causes_no_lasting_alert() {
+    let consortium = DetectionSettings { flood_noise_packets_per_second: 0, ..Default::default() };
+    let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
+    for index in 0..60 {
+        if index == 36 {
+            let saved = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+            member = Member { epoch: member.epoch, ..Member::new(&consortium, &create_settings()) };
+            member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+        }
+        if index >= 25 {
+            add_separate_records(&mut member, create_light_traffic(200_000, &mut rng));
+        }
+        let rate = if (24..42).contains(&index) { 0 } else { 300_000 };
+        let rates =
+            member.run_epoch(create_light_traffic(rate, &mut rng)).report.activity.flood_rates;
+        assert!(rates.is_empty() || index < 52, "the false alert lasts");
+    }
+}
+
+/// An exporter has another ID for a while after a change of its source port.
+#[test]
+fn exporter_that_returns_from_another_feed_does_not_add_its_traffic_twice() {
+    let mut rng = SeededRng::seed_from_u64(1);
+    for pause in [25..26, 25..28] {
+        let mut member = create_noiseless_member();
+        for index in 0..40 {
+            let mut records = create_light_traffic(400_000, &mut rng);
+            let length = if index == pause.end { records.len() / 2 } else { records.len() };
+            if (pause.start..=pause.end).contains(&index) {
+                add_separate_records(&mut member, Vec::from_iter(records.drain(..length)));
+            }
+            member.run_epoch(records);
+        }
+        let report = run_records(&mut member, create_light_traffic(520_000, &mut rng));
+        assert!(!report.activity.flood_rates.is_empty(), "pause={pause:?}");
+    }
+}
+
+#[test]
 fn return_of_a_quiet_exporter_does_not_add_the_traffic_of_a_replaced_one() {
     let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
     for index in 0..45 {

@@ -75,6 +75,13 @@ fn million_scattered_hosts_are_named_within_30_epochs() {
 }
 
 #[test]
+#[should_panic(expected = "a result names only a part of the hosts")]
+fn million_scattered_hosts_are_named_in_their_first_epoch() {
+    let coverage = measure_coverage(IPV4_SHARD, &list_hosts(IPV4_SHARD, 62_500, 1), 0);
+    assert!(coverage[0] > 0.98, "a result names only a part of the hosts: {}", coverage[0]);
+}
+
+#[test]
 fn million_hosts_are_named_although_1_percent_change_in_each_epoch() {
     assert_covered(IPV4_SHARD, &list_hosts(IPV4_SHARD, 62_500 + 30 * 625, 1), 625);
 }
