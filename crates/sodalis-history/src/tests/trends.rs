@@ -135,21 +135,41 @@ fn totals_outlast_the_results_and_are_deleted_after_400_days() {
     }
 }
 
+fn add_half_hours(store: &Store, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        add_epoch(store, FIRST_EPOCH + index * EPOCHS_PER_HOUR / 2, &[], &Activity::default());
+    }
+    store.save_history(0).unwrap();
+}
+
+fn back_up_store(store: &Store, disk: &SystemDisk) -> PreviousSnapshot {
+    let mut stream = Vec::new();
+    store.write_snapshot(&mut stream).unwrap();
+    save_snapshot(&stream[..], disk).unwrap()
+}
+
+/// A known issue. The totals of an hour do not say which of its epochs they include.
+#[test]
+#[should_panic(expected = "the hour lacks an epoch")]
+fn backup_adds_the_two_parts_of_an_hour_in_which_the_gateway_has_lost_its_store() {
+    let [original, replacement, backup] = [(); 3].map(|()| TempDir::new().unwrap());
+    let disk = SystemDisk::open_directory(backup.path()).unwrap();
+    for (directory, index) in [(&original, 0), (&replacement, 1)] {
+        let store = open_store(directory);
+        add_half_hours(&store, index..index + 1);
+        back_up_store(&store, &disk);
+    }
+    let (start, end) = (get_time(FIRST_EPOCH), get_time(FIRST_EPOCH + EPOCHS_PER_HOUR));
+    let trends = open_store(&backup).trends;
+    let series = trends.read_series(Subject::ALL_SOURCES, start..end, Some(Step::Hour), end);
+    assert_eq!(series.unwrap().points[0].published_epochs, 2, "the hour lacks an epoch");
+}
+
 #[test]
 fn backup_keeps_the_totals_that_the_gateway_has_lost() {
     let [original, replacement, backup] = [(); 3].map(|()| TempDir::new().unwrap());
     let disk = SystemDisk::open_directory(backup.path()).unwrap();
-    let add_half_hours = |store: &Store, indexes: std::ops::Range<u64>| {
-        for index in indexes {
-            add_epoch(store, FIRST_EPOCH + index * EPOCHS_PER_HOUR / 2, &[], &Activity::default());
-        }
-        store.save_history(0).unwrap();
-    };
-    let run_backup = |store: &Store| {
-        let mut stream = Vec::new();
-        store.write_snapshot(&mut stream).unwrap();
-        save_snapshot(&stream[..], &disk).unwrap()
-    };
+    let run_backup = |store: &Store| back_up_store(store, &disk);
     let store = open_store(&original);
     add_half_hours(&store, 0..71);
     assert_eq!(run_backup(&store), PreviousSnapshot::Superseded);
