@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use redb::{ReadTransaction, ReadableDatabase, WriteTransaction};
-use sodalis_host::{Disk, is_database_corruption};
+use sodalis_host::{CommitBackoff, Disk, is_database_corruption};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use tokio::sync::watch;
@@ -30,6 +30,7 @@ pub(crate) struct Database {
     handle: RwLock<Option<redb::Database>>,
     /// The highest value of [`COMMIT_COUNT_KEY`] in the file in use.
     commit_count: AtomicU64,
+    backoff: CommitBackoff,
     /// How often a file that was in use has been replaced by an empty, salvaged or older one.
     pub generation: watch::Sender<u64>,
     /// Set at such a replacement, until the new file has the current blocklist.
@@ -47,6 +48,7 @@ impl Database {
             retention,
             handle,
             commit_count,
+            backoff: CommitBackoff::new(PATH),
             generation,
             is_rebuilding,
             get_ledger_epochs,
@@ -74,7 +76,7 @@ impl Database {
         &self,
         change: impl FnOnce(&WriteTransaction) -> Result<T>,
     ) -> Result<T> {
-        self.use_handle(|database| {
+        let commit = |database: &redb::Database| {
             let mut transaction = database.begin_write()?;
             // After a crash, redb would silently roll back a damaged one-phase commit.
             transaction.set_two_phase_commit(true);
@@ -84,7 +86,8 @@ impl Database {
             transaction.commit()?;
             self.commit_count.fetch_max(commit_count, Ordering::Relaxed);
             Ok(output)
-        })
+        };
+        self.backoff.run_commit(&*self.disk, || self.use_handle(commit))
     }
 
     fn use_handle<T>(&self, action: impl FnOnce(&redb::Database) -> Result<T>) -> Result<T> {

@@ -5,6 +5,7 @@
 
 mod background_thread;
 mod checked_file;
+mod commit_backoff;
 mod config_file;
 mod cpu_share;
 mod disk;
@@ -28,6 +29,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 pub use background_thread::run_at_low_priority;
+pub use commit_backoff::CommitBackoff;
 pub use config_file::{TomlError, parse_file, parse_private_file, read_toml_file, resolve_paths};
 pub use cpu_share::{CPU_MEASUREMENT_TIMEOUT_FACTOR, CpuTicks, read_process_cpu_time};
 pub use disk::{

@@ -16,7 +16,7 @@ use sodalis_protocol::{Consortium, Digest, Epoch};
 
 use crate::LedgerError;
 
-const DATABASE_PATH: &str = "ledger/entries.redb";
+pub(crate) const DATABASE_PATH: &str = "ledger/entries.redb";
 const CORRUPT_DATABASE_PATH: &str = "ledger/entries.redb.corrupt";
 const FORMAT: u32 = 1;
 const CACHE_BYTES: usize = 8 << 20;

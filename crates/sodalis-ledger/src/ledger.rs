@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use sodalis_host::{Host, write_durably};
+use sodalis_host::{CommitBackoff, Host, write_durably};
 use sodalis_protocol::ledger::{ChainHead, Entry};
 use sodalis_protocol::{Epoch, GroupSet, Party};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::bodies::BodyStore;
 use crate::compression::{decompress_body, hash_content};
-use crate::entries::EntryStore;
+use crate::entries::{DATABASE_PATH, EntryStore};
 use crate::restore_state::RestoreState;
 use crate::size_limit::RetentionPolicy;
 use crate::versions::{CONTRADICTION_FILE, SharedHistory, extend_history};
@@ -61,6 +61,7 @@ pub(crate) struct Storage {
     /// Is taken after the lock of `entries`, and is held while `head` changes. That can include a write
     /// to the disk, so no asynchronous task may wait for it.
     append_lock: Mutex<()>,
+    backoff: CommitBackoff,
     /// The entries at the end of the chain that are not in the database. Its lock is held only briefly.
     unsaved_entries: Mutex<Vec<Entry>>,
     job_permits: JobPermits,
@@ -397,6 +398,7 @@ impl Storage {
             last_entry: Mutex::default(),
             is_write_behind: AtomicBool::new(false),
             append_lock: Mutex::default(),
+            backoff: CommitBackoff::new(DATABASE_PATH),
             unsaved_entries: Mutex::default(),
             job_permits: JobPermits::default(),
             next_saved_epoch: Mutex::default(),
@@ -615,14 +617,15 @@ impl Storage {
     }
 
     fn save_entries(&self) -> Result<(), LedgerError> {
-        self.use_store(|store| {
+        let save = |store: &EntryStore| {
             let entries = self.unsaved_entries.lock().clone();
             if !entries.is_empty() {
                 self.write_entries(store, &entries)?;
                 self.unsaved_entries.lock().drain(..entries.len());
             }
             Ok(())
-        })
+        };
+        self.backoff.run_commit(&*self.host.get_disk(), || self.use_store(save))
     }
 
     fn write_entries(&self, store: &EntryStore, entries: &[Entry]) -> Result<(), LedgerError> {

@@ -1,12 +1,17 @@
-//! Outputs whose files can be neither replaced nor enlarged.
+//! Outputs whose files can be neither replaced nor enlarged, and a full data disk.
 
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
+use sodalis_sketch::Findings;
 
+use crate::faulty_disk::{FaultyDisk, isolate_mounts};
+use crate::hanging_store::{LARGE_MARKER, LARGE_OPEN_COUNT};
 use crate::nftables::Container;
 use crate::outputs::wait_for_file;
 use crate::support::*;
@@ -104,4 +109,40 @@ fn nftables_differences_follow_the_list_on_a_full_disk() {
     let gateway = gateway.restart_gateway(&settings);
     gateway.run_command("allowlist add 11.0.1.1 --reason customer").unwrap();
     container.wait_for_list(&gateway);
+}
+
+#[test]
+fn large_databases_are_not_verified_again_at_each_retry_on_a_full_disk() {
+    let check_retries = || {
+        let Some(()) = isolate_mounts() else { return };
+        let directory = Arc::new(tempfile::TempDir::new().unwrap());
+        let disk = FaultyDisk::mount_at(directory.path().join("data"));
+        std::fs::write(directory.path().join("data").join(LARGE_MARKER), "").unwrap();
+        let gateway = TestGateway::start_in(directory, "");
+        let body_hash = gateway.store_findings(
+            FIRST_EPOCH + 1,
+            &Findings { sources: create_scanners(30_000), ..Findings::default() },
+        );
+        gateway.publish_sources(Vec::new());
+        gateway.wait_for_store();
+        let fault = disk.fill_disk();
+        gateway.save_outcome(Some(body_hash));
+        wait_until("the ledger cannot be written", || (!gateway.save_outcome(None)).then_some(()));
+        (0..10).for_each(|_| _ = gateway.save_outcome(None));
+        wait_until("the store has failed three times", || {
+            let metrics = gateway.fetch_text("/metrics");
+            let count =
+                metrics.lines().find_map(|it| it.strip_prefix("sodalis_history_errors_total "))?;
+            (count.parse::<u64>().unwrap() >= 3).then_some(())
+        });
+        // Each is opened at the start, and again for its readers. The ledger's retention may fail too.
+        assert!(LARGE_OPEN_COUNT.load(Ordering::Relaxed) <= 6, "{LARGE_OPEN_COUNT:?}");
+        drop(fault);
+        assert!(gateway.save_outcome(None));
+        gateway.publish_sources(Vec::new());
+        gateway.wait_for_store();
+    };
+    // The mount namespace ends with this thread.
+    let thread = std::thread::Builder::new().name("full disk".into());
+    thread.spawn(check_retries).unwrap().join().unwrap();
 }

@@ -1,7 +1,9 @@
-//! A host on which opening the event store hangs for as long as a marker file exists.
+//! A host on which opening the event store hangs for as long as a marker file exists, or whose
+//! databases seem large.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use sodalis_history::Store;
 use sodalis_host::{Disk, Host, Job};
@@ -9,6 +11,10 @@ use tokio::runtime::Handle;
 
 /// In the data directory.
 pub const HANG_MARKER: &str = "store-hangs";
+
+/// With it, each database has the size of 1 GiB, and counts in [`LARGE_OPEN_COUNT`] when it is opened.
+pub const LARGE_MARKER: &str = "databases-are-large";
+pub static LARGE_OPEN_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 pub struct HangingStoreHost(pub Arc<dyn Host>);
 
@@ -62,7 +68,8 @@ impl Disk for HangingStoreDisk {
     }
 
     fn read_file_size(&self, path: &str) -> io::Result<u64> {
-        self.0.read_file_size(path)
+        let is_large = path.ends_with(".redb") && self.0.read_file(LARGE_MARKER).is_ok();
+        self.0.read_file_size(path).map(|size| if is_large { 1 << 30 } else { size })
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
@@ -80,6 +87,9 @@ impl Disk for HangingStoreDisk {
     ) -> Result<redb::Database, redb::DatabaseError> {
         while path == Store::FILE_NAME && self.0.read_file(HANG_MARKER).is_ok() {
             std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        if self.0.read_file(LARGE_MARKER).is_ok() {
+            LARGE_OPEN_COUNT.fetch_add(1, Ordering::Relaxed);
         }
         self.0.open_database(path, builder)
     }

@@ -36,7 +36,7 @@ use tokio::task::JoinHandle;
 
 pub use crate::common::{TIMEOUT, wait_until};
 pub use crate::daemon::Daemon;
-use crate::hanging_store::{HANG_MARKER, HangingStoreHost};
+use crate::hanging_store::{HANG_MARKER, HangingStoreHost, LARGE_MARKER};
 pub use crate::http_server::HttpServer;
 
 pub const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
@@ -394,6 +394,15 @@ impl TestGateway {
         }
     }
 
+    /// Serves the next epoch with `body_hash` or as failed, and returns whether the ledger could also store it.
+    pub fn save_outcome(&self, body_hash: Option<Digest>) -> bool {
+        let ledger = self.gateway.get_ledger();
+        let manifest = self.keys.create_manifest(ledger.get_head().next_epoch);
+        let outcome = body_hash.map(|body_hash| Outcome::Published { manifest, body_hash });
+        let entry = self.keys.create_entry(ledger.get_head(), outcome.unwrap_or(Outcome::Failed));
+        self.runtime.block_on(ledger.publish_then_save(vec![entry])).is_ok()
+    }
+
     /// Appends the next entry just after its close.
     fn append_outcome(&self, outcome: Outcome) -> Epoch {
         let ledger = self.gateway.get_ledger();
@@ -550,7 +559,10 @@ async fn start_tasks(
         SystemHost::open_directory(&config.data_directory).unwrap(),
         Party::Member(config.member.clone()),
     );
-    let host = match config.data_directory.join(HANG_MARKER).exists() {
+    let host = match [HANG_MARKER, LARGE_MARKER]
+        .iter()
+        .any(|it| config.data_directory.join(it).exists())
+    {
         true => Arc::new(HangingStoreHost(host)),
         false => host,
     };
