@@ -38,6 +38,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Stragglers and partial contributors](stragglers.md)
 - [Finding a silent group, and choosing the spare](silence-and-spare.md)
 - [Overload](overload.md)
+- [Where an epoch can lack an entry after 30 s](result-deadline.md)
 - [Slow nodes](slow-nodes.md)
 - [One time estimator](time-estimator.md)
 - [Configuration changes and the handover](configuration-changes.md)

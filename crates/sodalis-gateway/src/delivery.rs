@@ -27,7 +27,7 @@ use super::results::LEDGER_RETRY_DELAY;
 
 /// How long uploads continue after finalization, to collect outstanding receipts and refusals.
 const RECEIPT_GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// How long a reader waits for the record of a final epoch. It must exceed `RECEIPT_GRACE_PERIOD`.
+/// How long a reader waits for the record of a final epoch, beyond the seal deadline. It must exceed `RECEIPT_GRACE_PERIOD`.
 const FINAL_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const FINAL_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTBOX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,7 +67,8 @@ impl Gateway {
                 sleep(FINAL_RECORD_POLL_INTERVAL).await;
             }
         };
-        if timeout(FINAL_RECORD_TIMEOUT, settlement).await.is_err() {
+        if timeout(FINAL_RECORD_TIMEOUT + self.get_seal_deadline(epoch), settlement).await.is_err()
+        {
             return Err(io::Error::other(format!(
                 "the record of epoch {epoch} is still being stored"
             )));
@@ -251,6 +252,12 @@ impl Gateway {
         }
     }
 
+    fn get_seal_deadline(&self, epoch: Epoch) -> Duration {
+        Duration::from_millis(
+            self.get_consortium().get_configuration(epoch).timing.seal_deadline_ms,
+        )
+    }
+
     async fn collect_receipts(
         &self,
         receipts: ReceiptStream,
@@ -260,6 +267,16 @@ impl Gateway {
         let mut receipts = std::pin::pin!(receipts.take_until(async {
             self.wait_until_obsolete(epoch).await;
             sleep(RECEIPT_GRACE_PERIOD).await;
+            // The groups refuse no straggler while a certificate would still make them await it again.
+            let consortium = self.get_consortium();
+            let quorum = consortium.get_configuration(epoch).get_quorums().one_honest;
+            if record.borrow().receipts.len() < quorum {
+                let deadline = self.get_seal_deadline(epoch);
+                let deadline_millis =
+                    consortium.get_close_millis(epoch) + deadline.as_millis() as u64;
+                let _ =
+                    timeout(deadline, self.sleep_until_or_step_back(deadline_millis, epoch)).await;
+            }
         }));
         while let Some(receipt) = receipts.next().await {
             record.send_modify(|record| {

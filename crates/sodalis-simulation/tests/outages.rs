@@ -110,6 +110,25 @@ fn outage_that_outlasts_the_window_leaves_out_no_member() {
     check_outages(GroupSet::FOUR, &[C, D], &FAULTS[..1], &[204_000]);
 }
 
+/// An open defect: each round of the agreement fails one window of epochs. These round trips make four
+/// hours take longer than a day does at 20 ms, with a sixth of the entries.
+#[test]
+#[should_panic(expected = "P8")]
+fn first_epoch_after_a_long_outage_meets_the_result_deadline() {
+    let report = run_simulation(0, async |world| {
+        world.set_round_trip_time(Duration::from_millis(300));
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        cluster.sleep_until_offset(8_000).await;
+        let (machines, duration) = (world.list_machines(), Duration::from_hours(4));
+        join_all(machines.iter().map(|it| Fault::Kill.inject_into(it, duration))).await;
+        let epoch = cluster.get_current_epoch();
+        cluster.wait_for_result(epoch).await;
+        cluster.check_latency(epoch..epoch + 1);
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
 /// Runs `inject_faults` from a close on, and stops one gateway 5 s later. Checks that the next three
 /// epochs are published with all other members.
 fn check_stopped_gateway(groups: GroupSet, seed: u64, inject_faults: impl AsyncFn(&Cluster)) {

@@ -7,7 +7,9 @@ use rayon::prelude::*;
 use sodalis_protocol::submission::choose_seed_group;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{GroupId, GroupSet, Triple};
-use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape, LayoutSize};
+use sodalis_simulation::cluster::{
+    Cluster, ClusterOptions, ClusterShape, LayoutSize, create_consortium,
+};
 use sodalis_simulation::faults::Fault;
 use sodalis_simulation::world::run_simulation;
 
@@ -49,6 +51,31 @@ fn member_that_is_never_counted_is_not_awaited() {
             assert!(latencies.iter().all(is_prompt), "member {index}: {latencies:?}");
         });
     });
+}
+
+/// Its uploads end over 2 s after the result that the other members get without it.
+#[test]
+fn straggler_returns_by_any_upload_that_ends_before_the_seal_deadline() {
+    let report = run_simulation(0, async |world| {
+        let shape = ClusterShape { member_count: 7, ..ClusterShape::SMALLEST };
+        let consortium = create_consortium(&world, 7, |it| it.timing.seal_deadline_ms = 6_000);
+        let cluster = Cluster::create_machines(&world, shape, consortium);
+        world.list_machines().iter().for_each(|machine| machine.start_process());
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+        let (gateway, epoch) = (&cluster.gateways[6], cluster.get_current_epoch());
+        for stall_millis in [9_000, 9_000, 4_000, 4_000] {
+            cluster.sleep_until_offset(-100).await;
+            let addresses = cluster.nodes.iter_values().flatten().map(|it| it.address.clone());
+            gateway.conditions.send_modify(|it| it.stalled_bulk_addresses = addresses.collect());
+            cluster.sleep_until_offset(stall_millis).await;
+            gateway.conditions.send_modify(|it| it.stalled_bulk_addresses.clear());
+        }
+        cluster.wait_for_result(epoch + 3).await;
+        let results = cluster.list_results(&cluster.gateways[0]);
+        let counts = Vec::from_iter(results[1..5].iter().map(|it| it.contributors.len()));
+        assert_eq!(counts, [6, 6, 6, 7]);
+    });
+    assert_eq!(report.violations, [""; 0]);
 }
 
 #[test]

@@ -295,7 +295,11 @@ impl Planner<'_> {
         };
         arrivals.observe_counts(counts, elapsed_ms);
 
-        let is_awaited = |name: &&Name| has_backlog || !self.state.is_straggler(epoch, name);
+        let is_interrupted = follows_outage || self.follows_short_outage(epoch);
+        // A straggler can show its recovery only while others get their certificates by the deadline.
+        let awaits_stragglers =
+            has_backlog || is_interrupted || arrivals.majority_millis >= timing.seal_deadline_ms;
+        let is_awaited = |name: &&Name| awaits_stragglers || !self.state.is_straggler(epoch, name);
         let awaited = Vec::from_iter(missing.filter(is_awaited));
         let is_overdue = elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage;
         // A logical clock does not advance while the group waits.
@@ -328,7 +332,6 @@ impl Planner<'_> {
                 && self.expects_arrival(epoch, open, &awaited, arrivals);
             return !(arrivals.is_overloaded || can_extend && is_arriving);
         }
-        let is_interrupted = follows_outage || self.follows_short_outage(epoch);
         if has_backlog || is_interrupted && !awaited.is_empty() {
             return false;
         }

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use sodalis_protocol::epoch::{LocalEndorsement, Record};
+use sodalis_protocol::epoch::{ContactDuration, LocalEndorsement, Planner, Record};
 use sodalis_protocol::ledger::AbortReason;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Digest, Epoch, Gap, GroupId, GroupSet};
+use sodalis_protocol::{Digest, Epoch, Gap, GroupId, GroupSet, PerGroup};
 
 use crate::group::{
     FIRST, Group, ID, SECOND, create_groups, exchange_statement_sets, exchange_until,
@@ -109,6 +109,28 @@ fn timely_certificate_restores_the_wait_even_after_its_epoch_is_final() {
     assert_eq!(find_seal_offset(group, FIRST + 3), 0);
     group.certify_members(FIRST + 2, 19..20);
     assert_eq!(find_seal_offset(group, FIRST + 3), 3_000);
+}
+
+/// No member can then restore the wait by a certificate within `seal_deadline_ms`.
+#[test]
+fn straggler_is_awaited_after_an_outage() {
+    let mut group = Group::with_first_seal(0..MEMBER_COUNT);
+    let offsets = [1, 2, 3].map(|index| seal_epoch(&mut group, FIRST + index, 0..19));
+    assert_eq!(offsets, [3_000, 3_000, 0]);
+    start_epoch(&mut group, FIRST + 4, 0..19);
+    for (working_millis, steady_millis, expected) in
+        [(1_000, 1_000, false), (u64::MAX, 1_000, false), (u64::MAX, u64::MAX, true)]
+    {
+        let duration =
+            ContactDuration { reporting_millis: working_millis, working_millis, steady_millis };
+        let planner = Planner {
+            contact_durations: PerGroup::from_fn(GroupSet::FOUR, |_| duration),
+            ..group.create_planner(group.consortium.get_close_millis(FIRST + 4) + 5_000, 60_000)
+        };
+        let is_sealed =
+            planner.create_plan().records.iter().any(|it| matches!(it, Record::Seal(_)));
+        assert_eq!(is_sealed, expected, "{duration:?}");
+    }
 }
 
 #[test]
