@@ -71,3 +71,5 @@ The two seeded tests in `transition_model.rs` had not failed, and were replaced 
 The firewall bouncer's set may keep a ban that has timed out by the test's clock, because the kernel's clock does not follow its steps.
 An independent model read the later changes. It found the wait of `list_beyond_the_netlink_buffer…` as strict. In `voter_replacement.rs`, a wait of the set-up rose from 30 to 60 s, because voters without a log now wait 30 s for others; the assertions are the same.
 That expected failure is now one test for each severity, because the second never ran. Each accepts only violations of P8, and that of a two-hundredth tries up to 16 seeds. The extended sweep of outages is five tests with the same 2,000 runs.
+
+When two flood rules were undone, `spoofed_bursts_with_one_record_each_list_no_host` and `flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed` became expected failures, which end at their first failing case. The first now [passes](bugs/equal-bursts-hide-real-bots.md) with all five port counts. The second still fails.

@@ -1,8 +1,16 @@
-# Real bots that sent equal bursts were not listed
+# Spoofed bursts were listed, and two rules against that hid real bots
 
-- **Found by:** An independent model that reviewed a [fix for spoofed bursts](streams-of-adjacent-sources.md).
-- **Symptom:** Of 3,000 bots in a /16 that each sent 1,000 SYNs about every 15 s, 68 were published. Release 0.4.0 published all.
-- **Cause:** Each burst counted as one draw of a spoofer as soon as two hosts had different numbers of records in the open epoch, which any botnet meets.
-- **Fix:** That change is undone. A test of whether the same hosts return in later epochs might tell the two apart, and has not been tried.
-- **Cost:** A spoofed flood with one record for each burst lists its forged addresses again.
-- **Test:** `real_bots_that_send_equal_bursts_are_listed`, and the expected failure `spoofed_bursts_with_one_record_each_list_no_host`.
+- **Found by:** A property test found the [listed bursts](streams-of-adjacent-sources.md). Two independent models that reviewed the fixes found the hidden bots.
+- **Symptom:** A flood with a burst from each forged address listed thousands of them, if each burst had its own record, or each of its samples had. With the first rule against it, 68 of 3,000 bots in a /16 were published that each sent
+  1,000 SYNs about every 15 s. After that rule was undone, one record with two bursts still hid them all. Release 0.4.0 published all.
+- **Cause:** A burst counted as one draw of a spoofer as soon as two hosts had different numbers of records, or one record had a multiple of the others' samples. Any botnet meets that.
+- **Fix:** The records do differ. Among n bursts of a /24, a spoofer gives n(n-1)/512 pairs the same address. Bots that return give far more, and bots that do not return give none. Bursts count as draws only if those pairs and the
+  number of hosts are both within four standard deviations of chance. A burst is a short record, or adjacent single samples, so sampling and varying lengths do not matter. Heavy real senders are left out of that test.
+- **Identical records:**
+  - Below 25 expected pairs, which are about 1,800 bursts in a /16, chance does not differ from bots that never return. Those are listed, because three members share only about one forged address of that /16.
+  - One epoch in which 2% of 3,000 bots have two records is exactly 3,060 random draws. It is listed if under a sixteenth of the addresses have a burst. A pulse of real bots would otherwise be lost whole, and of forged addresses,
+    three members share under one in 256. From the second epoch on, the pairs decide.
+  - If every record has many bursts of varying length, none shows a burst. The first export equals that of real streams with uneven rates, which are listed within less than a /20.
+- **Cost:** Real bots whose returns pass through the rate of chance get their votes an epoch later. Bots that fill a /24 and send at random times look spoofed, as they do with single packets.
+- **Test:** `spoofed_bursts_with_one_record_each_list_no_host`, the seeded `randomly_spoofed_bursts_of_any_shape_list_no_host`, `real_bots_that_send_equal_bursts_are_listed` and `records_with_two_bursts_do_not_hide_real_bots`.
+  `sparse_spoofed_bursts_list_no_host` is an expected failure.

@@ -16,6 +16,16 @@ pub enum SecretLimit {
     SlowPaddingBytes,
     SlowEpochBytes,
     SweepBytes,
+    Rates,
+    RatesOfOneKind,
+    RetainedRates,
+}
+
+/// A use of the key whose values are independent of those of its other uses.
+#[derive(Clone, Copy)]
+pub enum Subkey {
+    SourceRates,
+    ContactFilters,
 }
 
 /// The key from which a member derives its noise. It has no `Debug`.
@@ -29,6 +39,10 @@ impl NoiseKey {
 
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(bytes)
+    }
+
+    pub fn derive_key(&self, subkey: Subkey) -> Self {
+        Self(*blake3::keyed_hash(&self.0, &[subkey as u8]).as_bytes())
     }
 
     /// Returns a standard normal value, which is independent for each pair of arguments.

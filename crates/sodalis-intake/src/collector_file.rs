@@ -70,6 +70,7 @@ impl Intake {
     /// Expects the collectors of an earlier process. Call it before [`Self::save_collectors`].
     pub async fn restore_collectors(&self) {
         let saved = self.shared.collector_file.load_content().await;
+        *self.shared.has_lost_flood_window.lock() = saved.has_records;
         self.shared.collectors.send_modify(|table| {
             table.expect_collectors(saved.collectors);
             table.removed_names = saved.removed_collectors;

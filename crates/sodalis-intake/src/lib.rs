@@ -124,6 +124,8 @@ struct Shared {
     /// The last closed epoch of which a fault has removed records. No file holds it, because the
     /// epoch of a start is such an epoch.
     last_fault_epoch: Mutex<Epoch>,
+    /// Whether an earlier process has received records, whose flood window this one lacks.
+    has_lost_flood_window: Mutex<bool>,
     /// The last closed epoch of which a full socket or queue has removed records.
     last_overflow: Mutex<Option<(Epoch, Loss)>>,
     /// The ledger's epochs that the detector has yet to be told of, and whether each may have disclosed a result.
@@ -202,6 +204,7 @@ impl Intake {
             repeated_turns: Mutex::default(),
             queue_losses: Mutex::default(),
             last_outage_epoch: Mutex::default(),
+            has_lost_flood_window: Mutex::default(),
             embedded_watermarks: Mutex::default(),
             embedded_addresses: Mutex::default(),
             merger: Arc::new(merger.into()),
@@ -561,7 +564,14 @@ impl Shared {
         });
         *last_fault_epoch = (self.get_start_epoch().max(*last_fault_epoch))
             .max(skipped_fault_epoch.unwrap_or_default());
+        let flood_epoch_count = sodalis_detect::count_flood_input_epochs(
+            &consortium.get_configuration(epoch).detection,
+            self.timing.epoch_seconds as u32,
+        );
+        let lacks_flood_window = *self.has_lost_flood_window.lock()
+            && epoch <= self.get_start_epoch() + u64::from(flood_epoch_count);
         let has_gap = *last_fault_epoch >= first_epoch
+            || lacks_flood_window
             || consortium.has_rule_gap(epoch)
             || turn_epoch < epoch && consortium.has_rule_gap(turn_epoch);
         losses.extend(has_gap.then(|| LossCause::WindowGap.into()));

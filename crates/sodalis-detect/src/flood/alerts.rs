@@ -12,14 +12,19 @@ use super::classify::Purpose;
 use super::destinations::{Destinations, Surge};
 use super::light_senders::LightSenders;
 use super::partition::EpochContext;
-use super::regions::{PrefixExcess, SuddenRises, compute_min_rise, compute_recent_change};
+use super::region_levels::RegionLevels;
+use super::regions::{PrefixExcess, compute_min_rise};
 use super::senders::Senders;
 use super::traffic_key::{Destination, TrafficKey};
+use super::vector_parts::{SurgeFloods, VectorParts};
 use super::verdicts::MIN_GROWTH;
 use crate::address::AddressFamily;
 use crate::report::evidence::{FloodTotals, FloodedDestination, MAX_LIST_LENGTH};
 use crate::report::output::Output;
 use crate::settings::Rules;
+
+/// Late records prolong a flood if they exceed the usual late ones by this part of its threshold.
+const MIN_LATE_EXCESS: f32 = 1.0 / 4.0;
 
 /// The destinations and vectors whose whole excess reaches the threshold.
 #[derive(Default)]
@@ -80,22 +85,28 @@ impl LargeSurges {
     pub fn judge_regions<F: AddressFamily>(
         &mut self,
         prefix_excess: &HashMap<TrafficKey, PrefixExcess>,
-        (alerts, rises): (&Alerts, &mut SuddenRises),
-        &EpochContext { surges, rules, .. }: &EpochContext<F>,
+        levels: &mut RegionLevels,
+        &EpochContext { epoch, surges, rules, .. }: &EpochContext<F>,
         destinations: &Destinations,
     ) {
-        rises.retain_keys(|key| alerts.0.contains_key(key));
-        for (key, mut parts) in std::mem::take(&mut self.region_parts) {
-            let Some(buckets) = destinations.get_buckets(key) else { continue };
-            let (surge, excess) = (&surges.by_key[&key], prefix_excess[&key].compute_total());
-            let spread = buckets.find_peak_without(&excess) - (buckets.find_peak() - surge.excess);
-            let min_rise = compute_min_rise(surge, destinations.get_max_sampling_interval(key));
-            let change = compute_recent_change(buckets, &excess, rules.bucket_count);
-            if min_rise.is_reached_by(spread) && rises.add_change(key, change, min_rise) {
+        for (key, traffic) in destinations.list_regions::<F>(rules) {
+            let (buckets, surge) = (traffic.buckets, surges.by_key.get(&key));
+            let excess =
+                prefix_excess.get(&key).map(PrefixExcess::compute_total).unwrap_or_default();
+            let min_rise =
+                surge.map(|it| compute_min_rise(it, destinations.get_max_sampling_interval(key)));
+            let has_risen = levels.update_level((key, epoch), traffic, &excess, min_rise, rules);
+            if let (true, Some(surge), Some(min_rise), Some(mut parts)) =
+                (has_risen, surge, min_rise, self.region_parts.remove(&key))
+                && min_rise.is_reached_by(
+                    buckets.find_peak_without(&excess) - (buckets.find_peak() - surge.excess),
+                )
+            {
                 parts.iter_mut().for_each(|part| part.merge_buckets(&excess));
                 self.judge_surge(key, &parts, surge.threshold, destinations);
             }
         }
+        levels.retain_epoch(epoch);
     }
 
     /// Records whether the traffic of `key` reaches `threshold` without each of its two `parts`.
@@ -141,7 +152,7 @@ impl SpoofedFloods {
     }
 }
 
-pub struct Alert {
+struct Alert {
     epoch: Epoch,
     vector: Vector,
     rate: Volume,
@@ -154,7 +165,7 @@ pub struct Alert {
 
 impl Alert {
     /// Returns the alert for a `surge` with `buckets`. Other alerts cover the `excluded` part of those.
-    pub fn new(
+    fn new(
         (epoch, vector, is_spoofed): (Epoch, Vector, bool),
         surge: &Surge,
         buckets: &Buckets,
@@ -164,6 +175,7 @@ impl Alert {
         let mut excess = surge.excess - (buckets.find_peak() - peak);
         // In a warm-up, the flood is still part of the baseline.
         if let Some(packets) = surge.initial_packets {
+            let packets = packets - (buckets.find_peak() - peak).packets;
             excess = Volume { packets: excess.packets.max(packets), bytes: peak.bytes };
         }
         excess = excess.combine_with(Volume::ZERO, f32::max);
@@ -188,27 +200,95 @@ impl Alert {
             .map(|index| Epoch(epoch.0.saturating_sub(index.map_or(0, |&it| it as u64))));
         Self { epoch, vector, rate, history, flow_epochs, is_spoofed }
     }
+
+    /// Returns whether `part` of the open `epoch` has most of its flood, whose senders were not yet known.
+    fn is_explained_by(&self, part: &Buckets, epoch: Epoch) -> bool {
+        let index = epoch.0.saturating_sub(self.flow_epochs[1].0) as usize;
+        let own_index = (self.epoch.0 - self.flow_epochs[1].0) as usize;
+        self.history
+            .get(own_index)
+            .is_some_and(|own| 2.0 * part.get_total(index).packets >= own.packets)
+    }
 }
 
-/// The latest alert for each destination and vector. Like a vote, it is held for the flood window.
+/// A surge with a flood in the open epoch.
+pub struct FloodedSurge<'a> {
+    pub key: TrafficKey,
+    pub surge: &'a Surge,
+    pub floods: SurgeFloods,
+    pub parts: &'a VectorParts,
+    pub is_spoofed: bool,
+}
+
 #[derive(Default)]
-pub struct Alerts(HashMap<TrafficKey, Alert>);
+pub struct Alerts {
+    /// The latest one for each key and vector. Like a vote, it is held for the flood window.
+    held: HashMap<(TrafficKey, Vector), Alert>,
+    /// For each key, the last epoch in which the flood of an alert flowed, while records can still add to that.
+    last_flow_epochs: HashMap<TrafficKey, Epoch>,
+}
 
 impl Alerts {
-    pub fn add_alert(&mut self, key: TrafficKey, alert: Alert) {
-        self.0.insert(key, alert);
+    /// Adds an alert for each vector of a surge, unless the open epoch's records add nothing to its earlier alerts.
+    pub fn add_alerts(
+        &mut self,
+        FloodedSurge { key, surge, floods, parts, is_spoofed }: FloodedSurge,
+        epoch: Epoch,
+        destinations: &Destinations,
+    ) {
+        let Some(buckets) = destinations.get_buckets(key) else { return };
+        let SurgeFloods { main_vector, main_traffic, excluded, .. } = floods;
+        let alert = Alert::new((epoch, main_vector, is_spoofed), surge, buckets, &excluded);
+        // The record of an ordinary long flow adds to the buckets of a past flood too.
+        let [first_index, last_index] = alert.flow_epochs.map(|it| (epoch.0 - it.0) as usize);
+        let late_excess = destinations.find_arrival_excess(key, last_index..=first_index);
+        let has_arrivals = |part: &Buckets| part.list_arrival_indices().next().is_some();
+        if self.last_flow_epochs.get(&key) >= Some(&alert.flow_epochs[1])
+            && late_excess.get_fraction_of(surge.threshold) < MIN_LATE_EXCESS
+            && !parts.values().any(has_arrivals)
+        {
+            return;
+        }
+        if let Some(vector) =
+            key.get_vector().filter(|it| *it != main_vector && !parts.contains_key(it))
+            && self
+                .held
+                .get(&(key, vector))
+                .is_some_and(|it| it.is_explained_by(&main_traffic, epoch))
+        {
+            self.held.remove(&(key, vector));
+        }
+        let other_parts =
+            parts.iter().filter(|(vector, part)| **vector != main_vector && has_arrivals(part));
+        let other_alerts = other_parts.map(|(&vector, part)| {
+            // The part has no ordinary traffic for the noise to hide, and would show the noise of the main vector.
+            let surge = Surge {
+                excess: part.find_peak(),
+                noise_factor: 1.0,
+                initial_packets: None,
+                ..*surge
+            };
+            Alert::new((epoch, vector, false), &surge, part, &Buckets::default())
+        });
+        for alert in other_alerts.chain([alert]) {
+            let last_epoch = self.last_flow_epochs.entry(key).or_default();
+            *last_epoch = alert.flow_epochs[1].max(*last_epoch);
+            self.held.insert((key, alert.vector), alert);
+        }
     }
 
-    pub fn retain_epochs(&mut self, is_retained: impl Fn(Epoch) -> bool) {
-        self.0.retain(|_, alert| is_retained(alert.epoch));
+    pub fn remove_expired(&mut self, epoch: Epoch, rules: &Rules) {
+        self.held.retain(|_, alert| rules.is_in_flood_window(alert.epoch, epoch));
+        self.last_flow_epochs
+            .retain(|_, last| epoch.0.wrapping_sub(last.0) < rules.bucket_count.into());
     }
 
     pub fn write_alerts<F: AddressFamily>(&self, epoch: Epoch, rules: &Rules, output: &mut Output) {
         // The order of the sums must not depend on the hash table.
-        let mut alerts = Vec::from_iter(&self.0);
+        let mut alerts = Vec::from_iter(&self.held);
         alerts.sort_unstable_by_key(|(key, _)| **key);
         let mut totals = HashMap::default();
-        for (key, alert) in alerts {
+        for ((key, _), alert) in alerts {
             let prefix = key.get_destination().to_network::<F>();
             let empty = (Volume::ZERO, alert.epoch, alert.flow_epochs, false);
             let (rate, last_epoch, [first, last], is_spoofed) =

@@ -7,6 +7,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Volume};
 use super::classify::{Purpose, is_peer_port, is_stream_port};
+use super::contacts::DroppedContact;
 use super::crowds::{CrowdSurvey, Crowds};
 use super::destinations::{Surge, Surges};
 use super::partition::EpochContext;
@@ -14,6 +15,7 @@ use super::row::FloodRow;
 use super::senders::Senders;
 use super::shapes::Shape;
 use super::traffic_key::TrafficKey;
+use super::vector_parts::VectorParts;
 use super::verdicts::{MIN_GROWTH, Suspicion, Verdict, judge_rows};
 use crate::address::AddressFamily;
 use crate::count::classify::FIRST_EPHEMERAL_PORT;
@@ -166,17 +168,17 @@ struct Survey {
     /// See [`Senders::unjudged_count`].
     unjudged_count: usize,
     /// See [`Senders::dropped_contacts`].
-    dropped_contacts: Vec<u32>,
+    dropped_contacts: Vec<DroppedContact>,
 }
 
 /// Sets [`Senders::is_attributed`] in all `partitions`. The `flooded_keys` exceed their threshold
-/// whatever the suspects add. Returns the surges with attributed rows, and the vector and traffic of those.
+/// whatever the suspects add. Returns the surges with attributed rows, and the traffic of those.
 pub fn attribute_floods<F: AddressFamily>(
     partitions: &mut [Senders<F>],
     flooded_keys: &HashSet<TrafficKey>,
     context: &EpochContext<F>,
-) -> HashMap<TrafficKey, (Vector, Buckets)> {
-    let mut attributed = HashMap::default();
+) -> HashMap<TrafficKey, VectorParts> {
+    let mut attributed = HashMap::<_, VectorParts>::default();
     mark_shared_source_ports(partitions, Scope::Address);
     mark_shared_source_ports(partitions, Scope::Region);
     let row_count = partitions.iter().map(|senders| senders.rows.len()).sum();
@@ -207,10 +209,8 @@ pub fn attribute_floods<F: AddressFamily>(
             for index in survey.suspects.into_iter().filter(is_flooder).flat_map(|it| it.rows) {
                 if !std::mem::replace(&mut senders.is_attributed[index], true) {
                     let row = &senders.rows[index];
-                    let empty = (row.get_reported_vector(), Buckets::default());
-                    let (vector, traffic) = attributed.entry(scope.get_key(row)).or_insert(empty);
-                    *vector = row.get_reported_vector().max(*vector);
-                    row.add_to_buckets(traffic);
+                    let parts = attributed.entry(scope.get_key(row)).or_default();
+                    row.add_to_buckets(parts.entry(row.get_reported_vector()).or_default());
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Traffic by the epoch in which it flowed, whenever its records arrived.
 
-use std::ops::{Add, AddAssign, Mul, Sub};
+use std::ops::{Add, AddAssign, Mul, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -183,9 +183,10 @@ impl Buckets {
 pub struct UsualArrivals(pub Vec<Volume>);
 
 impl UsualArrivals {
-    pub fn find_excess(&self, buckets: &Buckets) -> Volume {
+    pub fn find_excess(&self, buckets: &Buckets, indices: RangeInclusive<usize>) -> Volume {
         let usual = self.0.iter().copied().chain(std::iter::repeat(Volume::ZERO));
         let excesses = buckets.arrived.iter().zip(usual).map(|(&arrived, usual)| arrived - usual);
+        let excesses = excesses.take(indices.end().saturating_add(1)).skip(*indices.start());
         excesses.fold(Volume::ZERO, |peak, excess| peak.combine_with(excess, f32::max))
     }
 

@@ -24,6 +24,7 @@ use super::row::{FloodRow, FlowKind};
 use super::watched_contacts::WatchedContacts;
 use crate::address::AddressFamily;
 use crate::count::counter::FamilyCounts;
+use crate::secret::{NoiseKey, Subkey};
 use crate::settings::{Rules, Structure};
 
 /// The memory of one slot of a hash table.
@@ -134,21 +135,29 @@ fn find_unknown_peer<F: AddressFamily>(
 /// A Bloom filter with three bits of one word for each contact.
 struct ContactFilter {
     words: Vec<u64>,
-    /// Makes the false positives of two tables with the same contacts independent.
-    kind: ContactKind,
+    /// Secret, so that a prober cannot choose an address whose bits are those of a named peer. They differ for each
+    /// kind, which makes the false positives of two tables with the same contacts independent.
+    seeds: [u64; 4],
 }
 
 impl ContactFilter {
-    fn from_contacts(contacts: &HashSet<u32>, kind: ContactKind, rules: &Rules) -> Self {
+    fn from_contacts(
+        contacts: &HashSet<u32>,
+        kind: ContactKind,
+        noise_key: &NoiseKey,
+        rules: &Rules,
+    ) -> Self {
         let word_count = rules.count_fitting::<u64>(Structure::Contacts) / FILTER_BUDGET_DIVISOR;
-        let mut filter = Self { words: vec![0; word_count], kind };
+        let seeds = noise_key.derive_key(Subkey::ContactFilters).draw_host_words(0, kind as u64);
+        let mut filter = Self { words: vec![0; word_count], seeds };
         contacts.iter().for_each(|&contact| filter.add_contact(contact));
         filter
     }
 
     /// Returns the index of the word of `contact`, and the mask of its bits.
     fn locate_contact(&self, contact: u32) -> (usize, u64) {
-        let hash_contact = |seed| hash_peer(contact.into(), 2 * self.kind as u64 + seed);
+        let hash_contact =
+            |index: usize| hash_peer(u64::from(contact) ^ self.seeds[index], self.seeds[index + 2]);
         let mask =
             [0, 6, 12].iter().fold(0, |mask, shift| mask | 1 << (hash_contact(1) >> shift & 63));
         (hash_contact(0) as usize % self.words.len(), mask)
@@ -186,7 +195,14 @@ impl Generation {
     }
 
     #[inline]
-    fn add_contact(&mut self, contact: u32, kind: ContactKind, capacity: usize, rules: &Rules) {
+    fn add_contact(
+        &mut self,
+        contact: u32,
+        kind: ContactKind,
+        capacity: usize,
+        noise_key: &NoiseKey,
+        rules: &Rules,
+    ) {
         if let Some(filter) = &mut self.filter {
             filter.add_contact(contact);
         }
@@ -195,13 +211,22 @@ impl Generation {
         }
         while self.contacts.len() >= capacity {
             if self.sampling_bits == 0 && kind != ContactKind::Server {
-                self.filter = Some(ContactFilter::from_contacts(&self.contacts, kind, rules));
+                self.filter =
+                    Some(ContactFilter::from_contacts(&self.contacts, kind, noise_key, rules));
             }
             self.sampling_bits += 1;
             let contacts = mem::take(&mut self.contacts).into_iter();
             self.contacts = contacts.filter(|&it| self.covers_contact(it)).collect();
         }
     }
+}
+
+/// A contact that would excuse a suspect, and that is outside the sample of a full table.
+#[derive(PartialEq)]
+pub struct DroppedContact {
+    contact: u32,
+    /// Whether the filters leave it possible that the table had it.
+    is_matched: bool,
 }
 
 /// Each contact is kept for one to two times the age of the oldest record that counts.
@@ -217,7 +242,12 @@ pub struct Contacts {
 }
 
 impl Contacts {
-    pub fn add_contacts<F: AddressFamily>(&mut self, counts: &FamilyCounts<F>, rules: &Rules) {
+    pub fn add_contacts<F: AddressFamily>(
+        &mut self,
+        counts: &FamilyCounts<F>,
+        noise_key: &NoiseKey,
+        rules: &Rules,
+    ) {
         use ContactKind::{Connection, Datagram, Request, Server};
         let capacities = [Server, Connection, Request, Datagram].map(|it| it.get_capacity(rules));
         let mut add_contact = |kind: ContactKind, contact| {
@@ -225,6 +255,7 @@ impl Contacts {
                 contact,
                 kind,
                 capacities[kind as usize],
+                noise_key,
                 rules,
             );
         };
@@ -245,21 +276,40 @@ impl Contacts {
             || self.watched.contains_contact(contact)
     }
 
-    /// Returns the contacts that would excuse the `rows` of one sender, if a full table may have dropped them.
-    pub fn list_dropped_contacts<F: AddressFamily>(&self, rows: &[FloodRow<F>]) -> Vec<u32> {
-        let is_dropped = |kind: ContactKind, contact| {
-            self.tables[kind as usize].iter().any(|it| it.may_have_dropped_contact(contact))
-        };
-        let server = find_server_contact(rows).filter(|&it| is_dropped(ContactKind::Server, it));
-        let peers = rows.iter().filter_map(|row| find_unknown_peer(row, is_dropped));
-        let mut contacts = Vec::from_iter(peers.chain(server));
+    /// Returns the contacts that would excuse the `rows` of one sender, if they are outside a full table's sample.
+    pub fn list_dropped_contacts<F: AddressFamily>(
+        &self,
+        rows: &[FloodRow<F>],
+    ) -> Vec<DroppedContact> {
+        let mut contacts = Vec::new();
+        for is_matched in [true, false] {
+            let is_dropped = |kind: ContactKind, contact| {
+                self.tables[kind as usize].iter().any(|it| match is_matched {
+                    true => it.may_have_dropped_contact(contact),
+                    false => !it.covers_contact(contact),
+                })
+            };
+            let server =
+                find_server_contact(rows).filter(|&it| is_dropped(ContactKind::Server, it));
+            let peers = rows.iter().filter_map(|row| find_unknown_peer(row, is_dropped));
+            contacts
+                .extend(peers.chain(server).map(|contact| DroppedContact { contact, is_matched }));
+        }
         contacts.dedup();
         contacts
     }
 
-    pub fn watch_contacts(&mut self, contacts: &[u32], rules: &Rules) {
+    /// A filter that is still filling can match a contact later, so those that it does not match get some watches too.
+    pub fn watch_contacts<'a>(
+        &mut self,
+        contacts: impl Iterator<Item = &'a DroppedContact> + Clone,
+        rules: &Rules,
+    ) {
         let capacity = ContactKind::Request.get_capacity(rules) / WATCH_CAPACITY_DIVISOR;
-        contacts.iter().for_each(|&contact| self.watched.watch_contact(contact, capacity));
+        for (is_matched, capacity) in [(true, capacity), (false, capacity / 4 * 3)] {
+            let contacts = contacts.clone().filter(|it| it.is_matched == is_matched);
+            contacts.for_each(|it| self.watched.watch_contact(it.contact, capacity));
+        }
     }
 
     /// Returns whether a contact that would excuse the `rows` of one sender may have been lost.

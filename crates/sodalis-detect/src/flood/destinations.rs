@@ -1,5 +1,7 @@
 //! The traffic of each vector to each destination, its baseline, and its surges.
 
+use std::ops::RangeInclusive;
+
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
@@ -10,6 +12,7 @@ use super::classify::Purpose;
 use super::feeds::MAX_SILENCE_SECONDS;
 use super::light_senders::LightSenders;
 use super::recovery::BaselineRecovery;
+use super::region_levels::RegionTraffic;
 use super::row::{FloodRow, FlowKind, sum_samples};
 use super::traffic_key::{Destination, TrafficKey};
 use crate::address::AddressFamily;
@@ -86,15 +89,25 @@ impl Surges {
             if self.regions.contains(&(index, is_tcp_vector(vector))))
     }
 
+    /// Makes [`Self::covers_row`] hold for the prefixes of `other` too.
+    pub fn add_prefixes(&mut self, other: &Self) {
+        self.prefixes.extend(&other.prefixes);
+        self.region_bits |= other.region_bits;
+    }
+
     /// Returns whether any vector surges at the destination of `row`. The sender is then judged by
     /// all its traffic there.
     #[inline]
     pub fn covers_row<F: AddressFamily>(&self, row: &FloodRow<F>) -> bool {
-        let prefix = row.get_destination_prefix();
+        self.covers_prefix::<F>(row.get_destination_prefix(), row.flow_kind == FlowKind::Tcp)
+    }
+
+    /// Returns the same for the rows to `prefix` that are TCP, or for the others.
+    #[inline]
+    pub fn covers_prefix<F: AddressFamily>(&self, prefix: u64, is_tcp: bool) -> bool {
         let region = prefix >> F::REGION_BITS;
         self.region_bits >> (region % 127) & 1 == 1
-            && (self.prefixes.contains(&prefix)
-                || self.regions.contains(&(region, row.flow_kind == FlowKind::Tcp)))
+            && (self.prefixes.contains(&prefix) || self.regions.contains(&(region, is_tcp)))
     }
 }
 
@@ -225,7 +238,7 @@ impl Destinations {
         if !rules.has_baselines() {
             return;
         }
-        if !row.has_unused_destination() && row.purpose != Purpose::Lookup {
+        if !row.has_unused_destination() {
             self.add_to_key(row.get_key().to_region::<F>(), row, rules);
         }
         if has_address_total(row)
@@ -334,6 +347,27 @@ impl Destinations {
         prefixes.map(|(&key, traffic)| (key, traffic.rise_limit.is_some()))
     }
 
+    pub fn list_regions<F: AddressFamily>(
+        &self,
+        rules: &Rules,
+    ) -> impl Iterator<Item = (TrafficKey, RegionTraffic<'_>)> {
+        self.traffic.iter().filter(|(key, _)| key.is_whole_region()).map(|(&key, traffic)| {
+            let threshold = rules.get_flood_threshold::<F>(key.get_destination());
+            let baseline = traffic.baseline + traffic.compute_initial_rise(key, threshold);
+            let baseline = baseline + traffic.recovery.compute_rise(baseline);
+            let is_incomplete = self.incomplete_epoch_count > 0
+                || traffic.warm_up.is_some()
+                || traffic.recovery.has_returned_feed();
+            (key, RegionTraffic { buckets: &traffic.buckets, baseline, is_incomplete })
+        })
+    }
+
+    /// Returns the most by which the open epoch's records exceed the usual ones in the buckets of `key` at `indices`.
+    pub fn find_arrival_excess(&self, key: TrafficKey, indices: RangeInclusive<usize>) -> Volume {
+        let traffic = self.traffic.get(&key);
+        traffic.map_or(Volume::ZERO, |it| it.usual_arrivals.find_excess(&it.buckets, indices))
+    }
+
     pub fn record_loss(&mut self, rules: &Rules) {
         self.incomplete_epoch_count = rules.bucket_count + 1;
     }
@@ -361,7 +395,7 @@ impl Destinations {
             let warm_up = traffic.warm_up.as_deref();
             let initial_packets = warm_up.map_or(0.0, |it| it.buckets.find_peak().packets);
             let arrival_excess = match initial_packets {
-                0.0 => traffic.usual_arrivals.find_excess(&traffic.buckets),
+                0.0 => traffic.usual_arrivals.find_excess(&traffic.buckets, 0..=usize::MAX),
                 _ => Volume::ZERO,
             };
             let upper_bound = if initial_packets > 0.0 {
@@ -423,8 +457,8 @@ impl Destinations {
             };
         }
         for (key, surge) in &surges.by_key {
-            if let (Destination::Region(index), Some(vector)) =
-                (key.get_destination(), key.get_vector())
+            let vector = key.get_vector().unwrap_or(Vector::Dns);
+            if let Destination::Region(index) = key.get_destination()
                 && spread_excess[key].get_fraction_of(surge.threshold) >= MIN_SPREAD_SURGE
             {
                 let is_tcp = is_tcp_vector(vector);
@@ -539,8 +573,9 @@ impl Destinations {
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedBaseline {
-    key: TrafficKey,
-    baseline: Volume,
-    /// The part of `baseline` from an unfinished warm-up, which the rest of it must not add again.
-    initial: Option<Volume>,
+    pub key: TrafficKey,
+    pub baseline: Volume,
+    /// The part of `baseline` from an unfinished warm-up, which the rest of it must not add again. For a key of
+    /// [`TrafficKey::to_level`], it is the growth in an epoch.
+    pub initial: Option<Volume>,
 }

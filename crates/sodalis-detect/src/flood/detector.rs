@@ -67,8 +67,8 @@ impl FloodDetector {
     }
 
     pub fn add_counts(&mut self, counts: &Counts, rules: &Rules) {
-        self.ipv4.contacts.add_contacts(&counts.ipv4, rules);
-        self.ipv6.contacts.add_contacts(&counts.ipv6, rules);
+        self.ipv4.contacts.add_contacts(&counts.ipv4, &self.ipv4.noise_key, rules);
+        self.ipv6.contacts.add_contacts(&counts.ipv6, &self.ipv6.noise_key, rules);
         for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
             let warm_epoch_count =
                 if rules.has_baselines() { self.feeds.add_run(run, rules) } else { u32::MAX };
@@ -121,8 +121,9 @@ impl FloodDetector {
 
     pub fn restore_state(&mut self, saved: SavedFloods, rules: &Rules) {
         if rules.has_baselines() {
-            self.ipv4.restore_state(saved.ipv4, rules);
-            self.ipv6.restore_state(saved.ipv6, rules);
+            let epoch = saved.feeds.get_last_epoch().unwrap_or_default();
+            self.ipv4.restore_state(saved.ipv4, epoch, rules);
+            self.ipv6.restore_state(saved.ipv6, epoch, rules);
             self.feeds = saved.feeds;
             self.record_loss();
         }

@@ -253,6 +253,11 @@ impl Feeds {
             && self.feeds.values().any(|feed| feed.last_epoch.is_none())
     }
 
+    /// Returns the last epoch with any record.
+    pub fn get_last_epoch(&self) -> Option<Epoch> {
+        self.last_epoch
+    }
+
     /// Forgets the feeds whose last record is too long before `epoch`, so that they get another warm-up.
     pub fn expire_feeds(&mut self, epoch: Epoch, rules: &Rules) {
         self.feeds.retain(|_, feed| {

@@ -13,11 +13,13 @@
 pub mod alerts;
 mod attribution;
 pub mod buckets;
+mod bursts;
 pub mod classify;
 pub mod contacts;
 mod crowds;
 pub mod destinations;
 mod detector;
+mod dropped_records;
 mod feed_volumes;
 pub mod feeds;
 mod light_senders;
@@ -27,6 +29,7 @@ mod plain;
 mod profile;
 mod rate_table;
 mod recovery;
+mod region_levels;
 mod regions;
 pub mod row;
 mod senders;
@@ -37,12 +40,14 @@ mod tcp_clients;
 mod tracker;
 pub mod traffic_key;
 mod usual_rates;
+mod vector_parts;
 mod verdicts;
 mod votes;
 mod watched_contacts;
 
 pub use detector::{FloodDetector, SavedFloods};
 pub use space_changes::MAX_SPACE_COUNT;
+pub use votes::count_flood_input_epochs;
 
 /// Removes the half of `map` with the lowest weights, and returns the number of removed entries.
 fn evict_lighter_half<K: Copy + Ord, V>(

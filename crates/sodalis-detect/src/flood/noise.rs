@@ -7,7 +7,9 @@
 use foldhash::HashMap;
 
 use super::buckets::{Span, TICKS_PER_EPOCH};
+use super::bursts::{are_equal_bursts_random, find_random_burst_samples};
 use super::classify::Purpose;
+use super::dropped_records::{DroppedRecords, DroppedSamples};
 use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::{RaisedZones, SOURCES_PER_BLOCK, compute_poisson_quantile};
@@ -21,21 +23,23 @@ const MIN_HOST_COUNT: usize = 16;
 /// The smallest spoofed range that is recognized: an IPv4 /27.
 const MIN_RANGE_SIZE: usize = 32;
 /// The smallest range whose heavy flows may be spoofed: an IPv4 /24. Real hosts fill smaller ones.
-const MIN_FLOW_RANGE_SIZE: usize = 256;
+pub const MIN_FLOW_RANGE_SIZE: usize = 256;
 /// The fewest sources that show each other's noise: an IPv4 /21.
 const MIN_RANGE_SOURCE_COUNT: usize = 8;
 /// The most samples of one draw of a source address, unless the records of its block show longer bursts.
 const MAX_DRAW_SAMPLES: f32 = 4.0;
 /// The fewest hosts of a zone whose heavy records may be bursts. Sparser ones hardly coincide at three members.
-const MIN_BURST_HOST_COUNT: usize = 32;
+pub const MIN_BURST_HOST_COUNT: usize = 32;
 /// The longest record of a single burst.
-const MAX_BURST_TICKS: u32 = TICKS_PER_EPOCH / 8;
+pub const MAX_BURST_TICKS: u32 = TICKS_PER_EPOCH / 8;
 /// The fewest samples of a flow whose ports are its host's own. Chance gives no single host so many draws of one port.
 pub const MIN_OWN_FLOW_SAMPLES: f32 = 10.0;
 /// The part of a host's samples that such flows must have. The rest may be forged.
 const MIN_OWN_FLOW_FRACTION: f32 = 7.0 / 8.0;
 /// The most such flows of a host. A spoofer that counts up its addresses and ports has more.
 const MAX_OWN_FLOW_COUNT: usize = 8;
+/// After a drop, the heaviest one in this many prefixes of a range may be real.
+const REAL_PREFIX_DIVISOR: usize = 16;
 /// The bits by which a zone is shorter than a source, and a block than a zone.
 const RANGE_BITS: u32 = 4;
 
@@ -50,6 +54,8 @@ pub fn get_block_shift<F: AddressFamily>() -> u32 {
 struct DrawSize {
     typical: f32,
     max: f32,
+    /// Whether a draw can leave several records.
+    is_divisible: bool,
 }
 
 /// The draws from which the prefixes of one source are not noise.
@@ -69,7 +75,7 @@ impl Floors {
     /// Returns whether `rows` have at least `floor` draws. In sparse noise, one record that has the samples
     /// of so many typical draws suffices.
     pub fn is_reached<F: AddressFamily>(&self, rows: &[FloodRow<F>], floor: f32) -> bool {
-        let DrawSize { typical, max } = self.draw_size;
+        let DrawSize { typical, max, .. } = self.draw_size;
         let is_flow = |row: &FloodRow<F>| {
             row.samples > max && row.samples >= floor * typical && !row.is_folded()
         };
@@ -94,31 +100,36 @@ struct Means {
 }
 
 /// Calls `visit` with the rows and the floors of each source of `rows`, which are sorted by host.
-/// `count_dropped_records` returns the records of a block that `rows` lack.
 pub fn visit_sources<F: AddressFamily>(
     rows: &[FloodRow<F>],
-    count_dropped_records: impl Fn(u64) -> f32,
+    dropped_records: &DroppedRecords,
     mut visit: impl FnMut(&[FloodRow<F>], Floors),
 ) {
     let (source_shift, block_shift) = (2 * F::LEVEL_BITS, get_block_shift::<F>());
     let mut counts = Vec::new();
     for block in split_by_prefix(rows, block_shift) {
         let draw_size = estimate_draw_size(block);
-        let mut estimate_mean = |rows: &[FloodRow<F>], shift, size| {
+        let DroppedSamples { block: block_samples, source: source_samples } =
+            dropped_records.get_samples(block[0].get_host() >> block_shift);
+        let source_samples = source_samples.max(block_samples / SOURCES_PER_BLOCK as f32);
+        // Returns the mean of a range of `size` prefixes, which are hosts without their last `shift` bits.
+        let mut estimate_mean = |rows: &[FloodRow<F>], shift, size: usize| {
             counts.clear();
-            if split_by_prefix(rows, 0).nth(MIN_HOST_COUNT - 1).is_some() {
-                counts.extend(split_by_prefix(rows, shift).map(|it| count_draws(it, draw_size)));
+            if split_by_prefix(rows, 0).nth(MIN_HOST_COUNT - 1).is_none() {
+                return 0.0;
             }
-            estimate_poisson_mean(&mut counts, size)
+            counts.extend(split_by_prefix(rows, shift).map(|it| count_draws(it, draw_size)));
+            let source_count = (size << shift >> source_shift).max(1) as f32;
+            let dropped_samples = block_samples.min(source_samples * source_count);
+            estimate_mean_after_drop(&mut counts, size, dropped_samples / draw_size.typical)
         };
-        let dropped_count = count_dropped_records(block[0].get_host() >> block_shift);
         let [host, source] = [0, source_shift].map(|shift| {
-            let size = 1 << (block_shift - shift);
-            estimate_mean(block, shift, size) + dropped_count / size as f32
+            // Too few hosts may remain to show the range of the dropped records.
+            let dropped_mean =
+                source_samples / draw_size.typical / (1 << (source_shift - shift)) as f32;
+            estimate_mean(block, shift, 1 << (block_shift - shift)).max(dropped_mean)
         });
         let block_means = Means { host, source };
-        // The records were dropped where the remaining hosts are, which may be a small part of the block.
-        let dropped_per_host = dropped_count / split_by_prefix(block, 0).count() as f32;
         let mut cached = (block_means, compute_floors::<F>(block_means, draw_size));
         for zone in split_by_prefix(block, source_shift + RANGE_BITS) {
             let mut zone_means = block_means;
@@ -136,11 +147,7 @@ pub fn visit_sources<F: AddressFamily>(
                 if rows.len() >= MIN_HOST_COUNT && !has_even_flows(rows) {
                     let size = measure_range(rows, 0).max(MIN_RANGE_SIZE);
                     let host_count = split_by_prefix(rows, 0).count();
-                    let dropped_mean = match host_count {
-                        MIN_HOST_COUNT.. => dropped_per_host * host_count as f32 / size as f32,
-                        _ => 0.0,
-                    };
-                    means.host = means.host.max(estimate_mean(rows, 0, size) + dropped_mean);
+                    means.host = means.host.max(estimate_mean(rows, 0, size));
                     has_real_flows = 2 * host_count >= size && is_small_range(rows, zone, size);
                 }
                 if cached.0 != means {
@@ -153,7 +160,7 @@ pub fn visit_sources<F: AddressFamily>(
 }
 
 /// Returns the size of the smallest aligned range with all `rows`, in hosts without their last `shift` bits.
-fn measure_range<F: AddressFamily>(rows: &[FloodRow<F>], shift: u32) -> usize {
+pub fn measure_range<F: AddressFamily>(rows: &[FloodRow<F>], shift: u32) -> usize {
     let varying_bits = (rows[0].get_host() ^ rows[rows.len() - 1].get_host()) >> shift;
     (varying_bits as usize + 1).next_power_of_two()
 }
@@ -162,6 +169,7 @@ fn measure_range<F: AddressFamily>(rows: &[FloodRow<F>], shift: u32) -> usize {
 fn count_draws<F: AddressFamily>(rows: &[FloodRow<F>], draw_size: DrawSize) -> f32 {
     match draw_size.typical {
         1.0 => sum_samples(rows),
+        _ if draw_size.is_divisible => sum_samples(rows) / draw_size.max,
         _ => rows.iter().map(|row| (row.samples / draw_size.max).max(1.0)).sum(),
     }
 }
@@ -173,13 +181,17 @@ fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>]) -> DrawSize {
     let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
     if 2 * count < block.len()
         && let Some(samples) = find_burst_samples(block)
+        && are_equal_bursts_random(block, samples)
     {
-        return DrawSize { typical: samples, max: samples };
+        return DrawSize { typical: samples, max: samples, is_divisible: false };
+    }
+    if let Some(samples) = find_random_burst_samples(block) {
+        return DrawSize { typical: samples, max: samples, is_divisible: true };
     }
     // The mean, less about one standard error.
     let mean = (sum - (count as f32).sqrt()) / count as f32;
     let typical = if count < MIN_HOST_COUNT { 1.0 } else { mean.round().max(1.0) };
-    DrawSize { typical, max: MAX_DRAW_SAMPLES }
+    DrawSize { typical, max: MAX_DRAW_SAMPLES, is_divisible: false }
 }
 
 /// Returns the samples of a burst, if the heavy records of `block` have different multiples of them, and those
@@ -285,6 +297,25 @@ fn estimate_poisson_mean(counts: &mut [f32], size: usize) -> f32 {
         }
     };
     mean + 2.0 * (mean / size as f32).sqrt()
+}
+
+/// Returns the same if the variables lack `dropped_count` in all. The lowest ones were dropped, so neither the
+/// zeros nor the spread of `counts` are those of the noise.
+fn estimate_mean_after_drop(counts: &mut [f32], size: usize, dropped_count: f32) -> f32 {
+    let retained_mean = estimate_poisson_mean(counts, size);
+    if dropped_count == 0.0 {
+        return retained_mean;
+    }
+    // Both are upper estimates. For the first, each dropped draw was the only one of its prefix.
+    let filled_fraction = (counts.len() as f32 + dropped_count) / (size - 2) as f32;
+    let mean_by_zeros = -(-filled_fraction.min(1.0)).ln_1p();
+    let max_count = match counts.len().checked_sub(size.div_ceil(REAL_PREFIX_DIVISOR) + 1) {
+        Some(index) => *counts.select_nth_unstable_by(index, f32::total_cmp).1,
+        None => 1.0,
+    };
+    let total = counts.iter().map(|count| count.min(max_count)).sum::<f32>() + dropped_count;
+    let mean = mean_by_zeros.min(total / size as f32);
+    (mean + 2.0 * (mean / size as f32).sqrt()).max(retained_mean + dropped_count / size as f32)
 }
 
 fn compute_floors<F: AddressFamily>(means: Means, draw_size: DrawSize) -> Floors {

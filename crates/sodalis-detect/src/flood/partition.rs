@@ -1,5 +1,7 @@
 //! The state of the senders in some source blocks. Partitions are processed in parallel.
 
+use std::mem;
+
 use foldhash::HashSet;
 use sodalis_protocol::Epoch;
 use sodalis_sketch::{Family, Parallelism, Prefix};
@@ -12,6 +14,7 @@ use super::table::FloodTable;
 use super::usual_rates::{LearningContext, UsualRates};
 use super::votes::{HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet};
+use crate::secret::Subkey;
 use crate::settings::{Rules, Structure};
 
 /// A prime, so that sources with a regular stride load the partitions evenly.
@@ -52,17 +55,47 @@ impl<F: AddressFamily> Partition<F> {
         destinations: &mut Destinations,
         context: LearningContext,
     ) -> usize {
+        let mut table = mem::take(&mut self.table);
+        let dropped_count = self.learn_rows(table.sort_rows(), false, context, |rows| {
+            destinations.add_light_rows(rows, context.rules);
+        });
+        self.table = table;
+        dropped_count
+    }
+
+    /// Learns the usual rates of the senders of `rows`, which the full table has dropped. They would otherwise be new
+    /// in the next flood. Returns the same as [`Self::learn_rates`].
+    pub fn learn_dropped_rows(
+        &mut self,
+        mut rows: Vec<FloodRow<F>>,
+        context: LearningContext,
+    ) -> usize {
+        rows.sort_unstable_by_key(FloodRow::get_host);
+        self.learn_rows(&rows, true, context, |_| {})
+    }
+
+    /// `rows` are sorted by host, and `is_part` if their epoch may have more. `visit_source` is called with those of each source.
+    fn learn_rows(
+        &mut self,
+        rows: &[FloodRow<F>],
+        is_part: bool,
+        context: LearningContext,
+        mut visit_source: impl FnMut(&[FloodRow<F>]),
+    ) -> usize {
         let [.., host_level] = *F::FAMILY.get_levels() else { return 0 };
         let learn_rate = |rates: &mut UsualRates<F>, prefix: Prefix, rows: &[FloodRow<F>]| {
             let rows = rows.iter().filter(|row| row.is_current());
             let samples: f32 = rows.clone().map(|row| row.samples).sum();
-            if samples >= 2.0 || rows.clone().any(FloodRow::needs_usual_rate) {
+            if samples >= 2.0
+                || rows.clone().any(FloodRow::needs_usual_rate)
+                || (is_part && rates.contains_prefix(prefix.index))
+            {
                 let has_vote = self.held_votes.contains_prefix(prefix);
                 rates.learn_rows(prefix.index, rows, has_vote, context);
             }
         };
-        for rows in split_by_prefix(self.table.sort_rows(), 2 * F::LEVEL_BITS) {
-            destinations.add_light_rows(rows, context.rules);
+        for rows in split_by_prefix(rows, 2 * F::LEVEL_BITS) {
+            visit_source(rows);
             for rows in split_by_prefix(rows, 0) {
                 let host = Prefix { level: host_level, index: rows[0].get_host() };
                 learn_rate(&mut self.host_rates, host, rows);
@@ -74,8 +107,9 @@ impl<F: AddressFamily> Partition<F> {
         }
         let max_bytes = context.rules.get_budget_bytes(Structure::UsualRates) / PARTITION_COUNT;
         let source_bytes = max_bytes / SOURCE_RATE_DIVISOR;
+        let noise_key = &context.noise_key.derive_key(Subkey::SourceRates);
         self.host_rates.finish_epoch(max_bytes - source_bytes, context)
-            + self.source_rates.finish_epoch(source_bytes, context)
+            + self.source_rates.finish_epoch(source_bytes, LearningContext { noise_key, ..context })
     }
 }
 

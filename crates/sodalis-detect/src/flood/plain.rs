@@ -47,8 +47,7 @@ pub fn vote_on_rows<F: AddressFamily>(
         let rows = rows.iter().filter(|row| row.vector == vector).filter(is_counted);
         let rows = Vec::from_iter(rows.copied());
         let (mut counted_rows, mut noisy_prefixes) = (Vec::new(), HashSet::default());
-        let count_dropped = |block| partition.table.count_dropped_records(block);
-        visit_sources(&rows, count_dropped, |rows, floors| {
+        visit_sources(&rows, &partition.table.dropped_records, |rows, floors| {
             let has_ancestors = F::FAMILY == Family::Ipv6 && !spoofed.contains_flag(vector);
             if sum_samples(rows) < min_samples && !has_ancestors {
                 return;

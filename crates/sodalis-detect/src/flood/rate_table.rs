@@ -5,8 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sodalis_protocol::Epoch;
 
-use super::usual_rates::UsualRate;
+use super::usual_rates::{LearningContext, UsualRate};
 use crate::address::AddressFamily;
+use crate::secret::SecretLimit;
 use crate::settings::Rules;
 
 /// The indices under which [`RateTable::bounds`] are saved. No unicast prefix has them.
@@ -55,7 +56,11 @@ impl<F: AddressFamily> RateTable<F> {
     }
 
     /// Applies the queued updates, and keeps at most `max_count` entries. Returns the number of dropped rates.
-    pub fn apply_updates(&mut self, max_count: usize, epoch: Epoch, rules: &Rules) -> usize {
+    ///
+    /// A prober can fill the table, and see when a bound appears and which of its own rates that is. So the count that
+    /// starts a drop, that which selects a kind of sender, and that which remains are independent secrets.
+    pub fn apply_updates(&mut self, max_count: usize, context: LearningContext) -> usize {
+        let LearningContext { epoch, noise_key, rules, .. } = context;
         if self.updates.is_empty() && self.entries.len() <= max_count {
             return 0;
         }
@@ -68,35 +73,52 @@ impl<F: AddressFamily> RateTable<F> {
                 .extend(rate.and_then(|rate| Some(Entry { index: index.try_into().ok()?, rate })));
         }
         entries.extend(old_entries);
+        let draw_limit = |limit, min_sixths: usize, max_sixths: usize| {
+            let range = max_count * min_sixths / 6..max_count * max_sixths / 6;
+            noise_key.draw_varying_limit(limit, epoch.0 as u32, range)
+        };
+        let limit = draw_limit(SecretLimit::Rates, 4, 6);
         // The sources of a spoofed flood have no rate, so they displace none.
-        if entries.len() > max_count {
+        if entries.len() > limit {
             entries.retain(|it| it.rate.packets > 0.0);
         }
         let old_count = entries.len();
-        while entries.len() > max_count {
-            self.drop_lighter_half(&mut entries, epoch, rules);
+        // Clients cannot raise the bound for servers, which would hide light reflectors.
+        for has_answered in [false, true].into_iter().filter(|_| old_count > limit) {
+            let count = entries.iter().filter(|it| it.rate.has_answered == has_answered).count();
+            let retained_count = draw_limit(SecretLimit::RetainedRates, 1, 3);
+            if count > draw_limit(SecretLimit::RatesOfOneKind, 2, 3).max(retained_count) {
+                self.drop_lightest(
+                    &mut entries,
+                    (has_answered, count - retained_count),
+                    epoch,
+                    rules,
+                );
+            }
         }
         entries.shrink_to_fit();
         self.entries = Arc::new(entries);
         old_count - self.entries.len()
     }
 
-    /// Halves the servers or the other senders, whichever are more. Clients therefore cannot raise the bound for
-    /// servers, which would hide light reflectors.
-    fn drop_lighter_half(&mut self, entries: &mut Vec<Entry<F>>, epoch: Epoch, rules: &Rules) {
-        let has_answered =
-            2 * entries.iter().filter(|it| it.rate.has_answered).count() > entries.len();
+    /// Drops the `dropped_count` lightest of the `entries` with `has_answered`.
+    fn drop_lightest(
+        &mut self,
+        entries: &mut Vec<Entry<F>>,
+        (has_answered, dropped_count): (bool, usize),
+        epoch: Epoch,
+        rules: &Rules,
+    ) {
         // The bits of positive floats have the order of their values.
         let get_rank = |it: &Entry<F>| {
             (it.rate.has_answered == has_answered)
                 .then(|| (it.rate.get_packets(epoch, rules).to_bits(), it.get_index()))
         };
         let mut ranks = Vec::from_iter(entries.iter().filter_map(get_rank));
-        let middle_index = (ranks.len() - 1) / 2;
-        let median = *ranks.select_nth_unstable(middle_index).1;
-        entries.retain(|it| get_rank(it).is_none_or(|rank| rank > median));
+        let cutoff = *ranks.select_nth_unstable(dropped_count - 1).1;
+        entries.retain(|it| get_rank(it).is_none_or(|rank| rank > cutoff));
         let bound = &mut self.bounds[usize::from(has_answered)];
-        bound.packets = bound.get_packets(epoch, rules).max(f32::from_bits(median.0));
+        bound.packets = bound.get_packets(epoch, rules).max(f32::from_bits(cutoff.0));
         bound.last_epoch = epoch.0 as u32;
     }
 }
@@ -131,6 +153,7 @@ impl<'de, F: AddressFamily> Deserialize<'de> for RateTable<F> {
                 is_provisional,
                 has_carried_data,
                 has_answered: packets.to_bits() & 1 == 1,
+                epoch_samples: 0,
             };
             match BOUND_INDICES.iter().position(|&it| it == index) {
                 Some(position) => table.bounds[position] = rate,

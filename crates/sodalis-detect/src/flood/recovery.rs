@@ -41,6 +41,11 @@ impl BaselineRecovery {
         &mut returned.buckets
     }
 
+    /// Returns whether the buckets have the outage of a feed that has returned.
+    pub fn has_returned_feed(&self) -> bool {
+        self.returned.is_some()
+    }
+
     pub fn get_max_baseline(&self) -> Volume {
         self.max_baselines[0].combine_with(self.max_baselines[1], f32::max)
     }

@@ -15,8 +15,6 @@ use crate::address::AddressFamily;
 /// about six standard errors of a region with 3,000 samples a second.
 const MIN_RISE_SAMPLES: f32 = 1250.0;
 const MIN_SAMPLE_NOISE_FACTOR: f32 = 0.8;
-/// A daily rise adds to the measured rise of a flood, and takes from its fall. A fall counts this many times.
-const FALL_FACTOR: f32 = 1.25;
 
 /// The traffic above the baselines of the prefixes of one region.
 #[derive(Default)]
@@ -85,38 +83,5 @@ pub struct MinRise {
 impl MinRise {
     pub fn is_reached_by(self, volume: Volume) -> bool {
         volume.get_fraction_of(self.threshold) >= 1.0 && volume.packets >= self.packets
-    }
-}
-
-/// Returns the peak of `buckets` less the mean of their older half, both without `part`.
-pub fn compute_recent_change(buckets: &Buckets, part: &Buckets, bucket_count: u32) -> Volume {
-    let indices = bucket_count as usize / 2..bucket_count as usize;
-    let weight = 1.0 / indices.len() as f32;
-    let totals = indices.map(|index| buckets.get_total(index) - part.get_total(index));
-    buckets.find_peak_without(part) - totals.fold(Volume::ZERO, |sum, it| sum + it) * weight
-}
-
-/// The sudden rise with which each region's flood began. The daily rise of a large region can exceed its baseline
-/// by a threshold too, so only a sudden rise starts an alert, and a fall of the same size ends it.
-#[derive(Default)]
-pub struct SuddenRises(HashMap<TrafficKey, Volume>);
-
-impl SuddenRises {
-    /// Records the result of [`compute_recent_change`] for `key`, and returns whether its rise still lasts.
-    pub fn add_change(&mut self, key: TrafficKey, change: Volume, min_rise: MinRise) -> bool {
-        let earlier = self.0.remove(&key);
-        let rise = match min_rise.is_reached_by(change) {
-            true => Some(earlier.unwrap_or_default().combine_with(change, f32::max)),
-            false => earlier.filter(|&rise| {
-                !min_rise.is_reached_by(change * -1.0)
-                    || min_rise.is_reached_by(rise + change * FALL_FACTOR)
-            }),
-        };
-        self.0.extend(rise.map(|rise| (key, rise)));
-        rise.is_some()
-    }
-
-    pub fn retain_keys(&mut self, is_retained: impl Fn(&TrafficKey) -> bool) {
-        self.0.retain(|key, _| is_retained(key));
     }
 }

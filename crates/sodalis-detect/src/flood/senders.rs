@@ -8,6 +8,7 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, Span, TICKS_PER_EPOCH};
 use super::classify::{MAX_EMPTY_SEGMENT_BYTES, Purpose};
+use super::contacts::DroppedContact;
 use super::light_senders::{LightSenders, MIN_REAL_RECORD_COUNT, get_min_sender_samples};
 use super::noise::{MIN_OWN_FLOW_SAMPLES, list_hosts_with_own_ports, visit_sources};
 use super::partition::{EpochContext, Partition};
@@ -61,7 +62,7 @@ pub struct Senders<F: AddressFamily> {
     /// The senders that were spared only because the evidence for their innocence may have been lost.
     pub unjudged_count: usize,
     /// The contacts that would excuse suspects, and that a full table may have dropped.
-    pub dropped_contacts: Vec<u32>,
+    pub dropped_contacts: Vec<DroppedContact>,
 }
 
 impl<F: AddressFamily> Senders<F> {
@@ -75,8 +76,7 @@ impl<F: AddressFamily> Senders<F> {
         let EpochContext { epoch, rules, excluded_hosts, .. } = *context;
         let (mut senders, mut light_rows, mut pooled_rows) =
             (Self::default(), Vec::new(), Vec::new());
-        let count_dropped = |block| partition.table.count_dropped_records(block);
-        visit_sources(rows, count_dropped, |rows, floors| {
+        visit_sources(rows, &partition.table.dropped_records, |rows, floors| {
             senders.raised_floors.merge_zones(floors.measure_rise(rules.get_direct_min_samples()));
             light_rows.clear();
             let verified_hosts = LazyCell::new(|| list_hosts_with_own_ports(rows));

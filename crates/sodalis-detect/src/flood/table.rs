@@ -1,10 +1,11 @@
 //! The rows of the flood window for some source blocks, and how they shrink at the memory limit.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::buckets::TICKS_PER_EPOCH;
 use super::classify::Purpose;
 use super::destinations::Surges;
+use super::dropped_records::{BLOCK_COUNTER_COUNT, BlockDrop, DroppedRecords};
 use super::noise::{get_block_shift, is_heavy_flow};
 use super::partition::PARTITION_COUNT;
 use super::row::{FloodRow, FlowKind, sum_samples};
@@ -19,27 +20,46 @@ use crate::settings::{Rules, Structure};
 const MAX_UNFOLDED_ROW_COUNT: usize = 256;
 /// The same for the rows of one flow.
 const MIN_UNFOLDED_ROW_COUNT: usize = 16;
-/// The IPv4 blocks of one table differ modulo this. IPv6 blocks may share a counter, which overstates noise.
-const BLOCK_COUNTER_COUNT: usize = 1024;
 /// The steps of pressure by which the hosts of surging destinations are dropped later than others.
 const SURGE_PRIORITY: u32 = 2;
+/// Up to this pressure, the answers of UDP and ICMP servers stay. It must not depend on their number, because a
+/// prober would measure that.
+const MAX_SERVER_PRESSURE: u32 = SURGE_PRIORITY + 1;
+/// The rows from which the part of the light hosts is estimated.
+const MAX_INSPECTED_ROW_COUNT: usize = 1024;
+
+/// The inputs of [`FloodTable::shrink_rows`].
+pub struct ShrinkContext<'a> {
+    /// Each step, from 1 on, doubles the samples that a host needs to stay, and folds more rows.
+    pub pressure: u32,
+    pub surges: &'a Surges,
+    pub seed: u64,
+    /// The secret limit on the rows of all tables.
+    pub row_limit: usize,
+    pub rules: &'a Rules,
+}
+
+/// What [`FloodTable::shrink_rows`] has removed.
+pub struct ShrinkOutcome<F: AddressFamily> {
+    pub dropped_count: usize,
+    pub may_have_lost_votes: bool,
+    /// The arguments of [`Surges::covers_prefix`] for which it may have lost votes, if they surge at the close.
+    pub lost_targets: HashSet<(u64, bool)>,
+    /// The dropped rows of the open epoch from which its close would have learned usual rates.
+    pub unlearned_rows: Vec<FloodRow<F>>,
+}
 
 #[derive(Default)]
 pub struct FloodTable<F: AddressFamily> {
     /// All rows of the open epoch, and those of earlier ones whose destination surged.
     rows: Vec<FloodRow<F>>,
-    /// By block, about how many of the window's records to surging destinations were dropped.
-    dropped_records: Vec<f32>,
+    pub dropped_records: DroppedRecords,
 }
 
 impl<F: AddressFamily> FloodTable<F> {
     #[inline(always)]
     pub fn add_row(&mut self, row: FloodRow<F>) {
         push_row(&mut self.rows, row);
-    }
-
-    pub fn count_dropped_records(&self, block: u64) -> f32 {
-        self.dropped_records.get(block as usize % BLOCK_COUNTER_COUNT).copied().unwrap_or(0.0)
     }
 
     pub fn count_rows(&self) -> usize {
@@ -73,21 +93,12 @@ impl<F: AddressFamily> FloodTable<F> {
         self.fold_segments(rules);
         self.fold_rows(MAX_UNFOLDED_ROW_COUNT);
         self.rows.shrink_to(old_count + old_count / 4);
-        let retained_fraction = 1.0 - 1.0 / (2.0 * rules.flood_window_epochs as f32 - 1.0).max(1.0);
-        self.dropped_records
-            .iter_mut()
-            .for_each(|count| *count = (*count * retained_fraction).floor());
+        self.dropped_records.open_epoch(rules);
     }
 
-    /// Frees memory. Each step of `pressure`, from 1 on, doubles the samples that a host needs to stay,
-    /// and folds more rows. Returns the dropped rows that a rule would have used, and whether a vote may be lost.
-    pub fn shrink_rows(
-        &mut self,
-        pressure: u32,
-        surges: &Surges,
-        seed: u64,
-        rules: &Rules,
-    ) -> (usize, bool) {
+    /// Frees memory.
+    pub fn shrink_rows(&mut self, context: ShrinkContext) -> ShrinkOutcome<F> {
+        let ShrinkContext { pressure, surges, seed, row_limit, rules } = context;
         let mut cutoffs =
             [pressure, pressure.saturating_sub(SURGE_PRIORITY)].map(|it| (1_u32 << it.min(20)) / 2);
         // Hosts that share a counter stay until a later call, which has another seed.
@@ -108,22 +119,25 @@ impl<F: AddressFamily> FloodTable<F> {
         // A server of UDP or ICMP that has no usual rate is listed with the next reflection. Data excuses one of TCP.
         let is_server_row =
             |row: &FloodRow<F>| row.needs_usual_rate() & (row.flow_kind != FlowKind::Tcp);
-        let mut server_row_count = 0;
         for row in &self.rows {
             let [host, source, block] = get_indices(row);
-            server_row_count += usize::from(is_server_row(row));
             host_samples[host] = host_samples[host].saturating_add((row.samples as u16).max(1));
             source_rows[source] = source_rows[source].saturating_add(1);
             block_rows[block] += 1;
         }
-        // If light hosts have few of the rows, folding those of the heavy ones frees more and loses less.
-        let light_samples =
-            host_samples.iter().map(|&it| u64::from(it)).filter(|&it| it <= cutoffs[1].into());
-        if light_samples.sum::<u64>() < self.rows.len() as u64 / 8 {
+        // If light hosts have few of the surges' rows, folding those of the heavy ones frees more and loses less.
+        // The secret addend keeps a prober from counting the ordinary light rows of the destination that it floods.
+        let stride = self.rows.len().div_ceil(MAX_INSPECTED_ROW_COUNT).max(1);
+        let surging_rows = self.rows.iter().step_by(stride).filter(|row| surges.covers_row(row));
+        let is_light =
+            |row: &&FloodRow<F>| u32::from(host_samples[get_indices(row)[0]]) <= cutoffs[1];
+        let [light_count, surging_count] =
+            [surging_rows.clone().filter(is_light).count(), surging_rows.count()]
+                .map(|it| it * stride);
+        if light_count < surging_count / 8 + row_limit / PARTITION_COUNT / 16 {
             cutoffs[1] = 0;
         }
-        let keeps_servers = pressure <= SURGE_PRIORITY || server_row_count <= self.rows.len() / 8;
-        let mut unlearned_count = 0;
+        let keeps_servers = pressure <= MAX_SERVER_PRESSURE;
         // The light hosts of a source stay if it has far more of them than its neighbours.
         let source_cutoffs = block_rows.map(|count| {
             2 * cutoffs[1] + (3 * count + 64 * count.isqrt()) / SOURCES_PER_BLOCK as u32
@@ -132,37 +146,47 @@ impl<F: AddressFamily> FloodTable<F> {
         let min_samples = [rules.get_direct_min_samples(), rules.get_reflector_min_samples() / 2.0]
             .map(|it| it as u32);
         let (mut retained_count, mut has_lost_suspect, mut has_heavy_client) = (0, false, false);
-        let (mut dropped_rows, mut last_prefix) = ([0_u32; BLOCK_COUNTER_COUNT], (u64::MAX, false));
-        // No branch depends on a counter, because none could be predicted.
+        let (mut unlearned_rows, mut last_prefix) = (Vec::new(), (u64::MAX, false));
+        let mut lost_targets = HashSet::default();
+        let mut drops = [BlockDrop::default(); BLOCK_COUNTER_COUNT];
+        let mut source_drops = vec![0_u16; source_rows.len()];
+        // Few branches depend on a counter, because none could be predicted.
         for index in 0..self.rows.len() {
             let row = self.rows[index];
             if last_prefix.0 != row.get_destination_prefix() {
                 last_prefix = (row.get_destination_prefix(), surges.covers_row(&row));
             }
             let ([host, source, block], is_surging) = (get_indices(&row), last_prefix.1);
+            // A row of an earlier epoch was part of a surge, which may not show yet in the open epoch.
+            let is_evidence = is_surging | !row.is_current();
             let samples = u32::from(host_samples[host]);
             let is_dropped = (samples <= cutoffs[usize::from(is_surging)])
                 & (!is_surging | (u32::from(source_rows[source]) <= source_cutoffs[block]))
                 & (is_surging | !(keeps_servers & is_server_row(&row)));
-            unlearned_count += usize::from(is_dropped & !is_surging & is_server_row(&row));
-            dropped_rows[block] += u32::from(is_dropped & is_surging);
-            has_lost_suspect |= is_dropped
-                & is_surging
-                & (samples >= min_samples[usize::from(row.vector.is_reflection())]);
+            let is_learned =
+                (samples >= 2) | row.needs_usual_rate() | (row.purpose == Purpose::Control);
+            if is_dropped & !is_evidence & is_learned & !row.has_unused_destination() {
+                unlearned_rows.push(row);
+            }
+            let lost_samples = (row.samples as u16).max(1) * u16::from(is_dropped & is_evidence);
+            drops[block].add_row(lost_samples.into(), source_drops[source].into());
+            source_drops[source] = source_drops[source].saturating_add(lost_samples);
+            let is_lost_suspect =
+                is_dropped & (samples >= min_samples[usize::from(row.vector.is_reflection())]);
+            has_lost_suspect |= is_lost_suspect & is_surging;
+            if is_lost_suspect & !is_surging & is_evidence {
+                lost_targets.insert((row.get_destination_prefix(), row.flow_kind == FlowKind::Tcp));
+            }
             has_heavy_client |= (row.purpose == Purpose::Segment) & (samples >= min_samples[0]);
             self.rows.copy_within(index..=index, retained_count);
             retained_count += usize::from(!is_dropped);
         }
+        let dropped_count = self.rows.len() - retained_count;
         self.rows.truncate(retained_count);
         if has_heavy_client {
             self.fold_segments(rules);
         }
-        self.dropped_records.resize(BLOCK_COUNTER_COUNT, 0.0);
-        self.dropped_records
-            .iter_mut()
-            .zip(dropped_rows)
-            .for_each(|(sum, count)| *sum += count as f32);
-        let dropped_count = dropped_rows.iter().sum::<u32>() as usize + unlearned_count;
+        self.dropped_records.add_drops(&drops);
         let max_row_count =
             MAX_UNFOLDED_ROW_COUNT.unbounded_shr(2 * pressure.saturating_sub(SURGE_PRIORITY + 1));
         if usize::from(source_rows.into_iter().max().unwrap_or(0)) + 1 >= max_row_count {
@@ -179,7 +203,8 @@ impl<F: AddressFamily> FloodTable<F> {
         };
         let has_lost_flows =
             max_row_count < MAX_UNFOLDED_ROW_COUNT && self.rows.iter().any(lacks_flows);
-        (dropped_count, has_lost_flows || has_lost_suspect || max_row_count == 0)
+        let may_have_lost_votes = has_lost_flows || has_lost_suspect || max_row_count == 0;
+        ShrinkOutcome { dropped_count, may_have_lost_votes, lost_targets, unlearned_rows }
     }
 
     /// Folds the sampled TCP segments of one flow and length that flowed in one epoch. A light host keeps its

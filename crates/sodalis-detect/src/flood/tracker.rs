@@ -2,12 +2,12 @@
 
 use std::mem;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use sodalis_protocol::Epoch;
 use sodalis_sketch::Parallelism;
 
-use super::alerts::{Alert, Alerts, LargeSurges, SpoofedFloods};
+use super::alerts::{Alerts, FloodedSurge, LargeSurges, SpoofedFloods};
 use super::attribution::attribute_floods;
 use super::buckets::Buckets;
 use super::contacts::Contacts;
@@ -20,12 +20,15 @@ use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
 use super::plain;
-use super::regions::{PrefixExcess, SuddenRises};
+use super::region_levels::RegionLevels;
+use super::regions::PrefixExcess;
 use super::row::FloodRow;
 use super::senders::Senders;
+use super::table::ShrinkContext;
 use super::tcp_clients::{SegmentSurges, sum_new_segments};
 use super::traffic_key::Destination;
 use super::usual_rates::{LearningContext, UsualRates};
+use super::vector_parts::{SurgeFloods, VectorParts, sum_parts, sum_reflection_ports};
 use super::votes::{EXTENSION_DIVISOR, HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::count::counter::FamilyObservation;
@@ -36,6 +39,9 @@ use crate::settings::{Rules, Structure};
 
 /// The observations that are converted and added together.
 const CHUNK_LENGTH: usize = 128;
+/// The surges are found again whenever the shrinks have handled this part of the limit on rows. The rows of a flood
+/// that has begun since then are dropped like ordinary ones, which no noise floor makes up for.
+const SURGE_REFRESH_DIVISOR: usize = 16;
 
 pub struct FloodTracker<F: AddressFamily> {
     excluded_hosts: RangeSet<F::Host>,
@@ -43,7 +49,7 @@ pub struct FloodTracker<F: AddressFamily> {
     partitions: Vec<Partition<F>>,
     pub contacts: Contacts,
     alerts: Alerts,
-    sudden_rises: SuddenRises,
+    region_levels: RegionLevels,
     /// The last epoch in which reflectors sent from each UDP port.
     reflection_ports: HashMap<u16, Epoch>,
     /// Of the last closed epoch.
@@ -70,14 +76,19 @@ struct Shrinker {
     max_row_count: Option<usize>,
     /// The shrinks of the open epoch. They visit the partitions in turn.
     shrink_count: usize,
-    /// See [`super::table::FloodTable::shrink_rows`].
+    /// See [`ShrinkContext::pressure`].
     pressure: u32,
     /// The rows that the current round over all partitions has removed.
     round_removed_count: usize,
-    /// The rows to surging destinations that were dropped in the open epoch.
+    /// The rows that were dropped in the open epoch.
     dropped_count: usize,
-    /// As of the start of the round.
     surges: Surges,
+    /// Those of the last close. The first records of the open epoch are too few to show that they last.
+    last_surges: Surges,
+    /// See [`super::table::ShrinkOutcome::lost_targets`].
+    lost_targets: HashSet<(u64, bool)>,
+    /// The rows that the shrinks can handle before `surges` is found again.
+    surge_row_budget: usize,
 }
 
 /// What a restart keeps.
@@ -97,7 +108,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             partitions: std::iter::repeat_with(Partition::default).take(PARTITION_COUNT).collect(),
             contacts: Contacts::default(),
             alerts: Alerts::default(),
-            sudden_rises: SuddenRises::default(),
+            region_levels: RegionLevels::default(),
             reflection_ports: HashMap::default(),
             spoofed: SpoofedFloods::default(),
             last_epoch: None,
@@ -172,26 +183,39 @@ impl<F: AddressFamily> FloodTracker<F> {
     #[cold]
     fn shrink_next_table(&mut self, rules: &Rules) {
         let epoch = self.last_epoch.map_or(Epoch(0), |last_epoch| last_epoch + 1);
+        let row_limit = self.shrinker.max_row_count.unwrap_or_default();
         let shrinker = &mut self.shrinker;
         let index = shrinker.shrink_count % PARTITION_COUNT;
         if index == 0 {
             shrinker.pressure +=
                 u32::from(mem::take(&mut shrinker.round_removed_count) <= shrinker.row_count / 4);
-            shrinker.surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
         }
-        let table = &mut self.partitions[index].table;
-        let old_count = table.count_rows();
-        let [seed, ..] =
-            self.noise_key.draw_host_words(epoch.0 as u32, shrinker.shrink_count as u64);
-        let (dropped_count, has_lost_votes) =
-            table.shrink_rows(shrinker.pressure, &shrinker.surges, seed, rules);
-        if has_lost_votes {
+        let partition = &mut self.partitions[index];
+        let (old_count, noise_key) = (partition.table.count_rows(), &self.noise_key);
+        if old_count >= shrinker.surge_row_budget {
+            shrinker.surges = self.destinations.find_surges::<F>(epoch, noise_key, rules);
+            shrinker.surges.add_prefixes(&shrinker.last_surges);
+            shrinker.surge_row_budget = row_limit / SURGE_REFRESH_DIVISOR;
+        }
+        shrinker.surge_row_budget = shrinker.surge_row_budget.saturating_sub(old_count);
+        let [seed, ..] = noise_key.draw_host_words(epoch.0 as u32, shrinker.shrink_count as u64);
+        let (pressure, surges) = (shrinker.pressure, &shrinker.surges);
+        let outcome =
+            partition.table.shrink_rows(ShrinkContext { pressure, surges, seed, row_limit, rules });
+        if outcome.may_have_lost_votes {
             self.incomplete_epoch_count = rules.flood_window_epochs.max(1);
         }
-        let removed_count = old_count - table.count_rows();
+        // Before the first close, `epoch` is unknown.
+        if rules.has_baselines() && self.last_epoch.is_some() {
+            let context = LearningContext { epoch, surges, noise_key, rules };
+            self.dropped_rate_count +=
+                partition.learn_dropped_rows(outcome.unlearned_rows, context);
+        }
+        let removed_count = old_count - partition.table.count_rows();
         shrinker.row_count -= removed_count;
         shrinker.round_removed_count += removed_count;
-        shrinker.dropped_count += dropped_count;
+        shrinker.dropped_count += outcome.dropped_count;
+        shrinker.lost_targets.extend(outcome.lost_targets);
         shrinker.shrink_count += 1;
     }
 
@@ -200,6 +224,7 @@ impl<F: AddressFamily> FloodTracker<F> {
         if self.shrinker.pressure > 0 {
             // The limit is not the cause of this round, so it does not raise the pressure.
             self.shrinker.round_removed_count = self.shrinker.row_count + 1;
+            self.shrinker.surge_row_budget = 0;
             (0..PARTITION_COUNT).for_each(|_| self.shrink_next_table(rules));
             self.shrinker.round_removed_count += self.draw_row_limit(rules);
         }
@@ -227,11 +252,15 @@ impl<F: AddressFamily> FloodTracker<F> {
         self.finish_close(rules);
         self.shrink_all_tables(rules);
         self.skip_to_epoch(epoch, rules);
-        let is_held = |last_epoch| rules.is_in_flood_window(last_epoch, epoch);
-        self.alerts.retain_epochs(is_held);
-        self.reflection_ports.retain(|_, &mut last_epoch| is_held(last_epoch));
+        self.alerts.remove_expired(epoch, rules);
+        self.reflection_ports.retain(|_, &mut last| rules.is_in_flood_window(last, epoch));
 
         let surges = self.destinations.find_surges::<F>(epoch, &self.noise_key, rules);
+        let mut lost_targets = self.shrinker.lost_targets.iter();
+        if lost_targets.any(|&(prefix, is_tcp)| surges.covers_prefix::<F>(prefix, is_tcp)) {
+            self.incomplete_epoch_count =
+                self.incomplete_epoch_count.max(rules.flood_window_epochs);
+        }
         let new_votes = self.judge_surges(&surges, epoch, rules, output);
         let vote_count =
             self.count_held_votes() + new_votes.iter().map(NewVotes::count_votes).sum::<usize>();
@@ -307,49 +336,52 @@ impl<F: AddressFamily> FloodTracker<F> {
         let has_alert = |key| large.flooded.contains(&key) || attributed.contains_key(&key);
         let prefix_excess =
             PrefixExcess::compute_by_region(&self.destinations, has_alert, &context);
-        large.judge_regions(
-            &prefix_excess,
-            (&self.alerts, &mut self.sudden_rises),
-            &context,
-            &self.destinations,
-        );
+        large.judge_regions(&prefix_excess, &mut self.region_levels, &context, &self.destinations);
         let LargeSurges { flooded, spoofed, .. } = large;
         self.spoofed = spoofed;
-        let no_excess = Buckets::default();
+        let reflected = sum_reflection_ports(&senders, partitions, &context);
+        let (no_excess, no_parts) = (Buckets::default(), VectorParts::new());
         for (&key, surge) in &surges.by_key {
-            let (vector, max_rise) = match (attributed.get(&key), key.get_vector()) {
-                (Some((vector, traffic)), _) => {
-                    if vector.is_reflection() {
-                        self.spoofed.remove_key(key);
-                    }
-                    if surge.initial_packets.is_some() {
-                        self.destinations.reject_warm_up(key, traffic);
-                    }
-                    (*vector, MAX_ATTRIBUTED_RISE)
-                }
-                (None, Some(vector)) if flooded.contains(&key) => (vector, MAX_UNATTRIBUTED_RISE),
-                _ if matches!(key.get_destination(), Destination::Address(..)) => {
+            let parts = attributed.get(&key).unwrap_or(&no_parts);
+            let excluded = prefix_excess.get(&key).map_or(&no_excess, |it| &it.separate);
+            let flooded_vector = key.get_vector().filter(|_| flooded.contains(&key));
+            let floods = self.destinations.get_buckets(key).and_then(|buckets| {
+                SurgeFloods::from_parts(
+                    (surge, buckets, excluded),
+                    flooded_vector,
+                    parts,
+                    reflected.get(&key),
+                )
+            });
+            let Some(floods) = floods else {
+                if matches!(key.get_destination(), Destination::Address(..)) {
                     // A baseline that rose faster than its prefix's would make the whole prefix the flood's target.
                     let is_attributed = attributed.contains_key(&key.to_prefix());
                     let max_rise =
                         if is_attributed { MAX_ATTRIBUTED_RISE } else { MAX_UNATTRIBUTED_RISE };
                     self.destinations.limit_rise(key, max_rise, rules);
-                    continue;
                 }
-                _ => continue,
+                continue;
             };
-            if let Some(buckets) = self.destinations.get_buckets(key) {
-                let excluded = prefix_excess.get(&key).map_or(&no_excess, |it| &it.separate);
-                let kind = (epoch, vector, self.spoofed.contains_key(key));
-                self.alerts.add_alert(key, Alert::new(kind, surge, buckets, excluded));
+            if floods.is_explained {
+                self.spoofed.remove_key(key);
             }
+            if surge.initial_packets.is_some() && !parts.is_empty() {
+                self.destinations.reject_warm_up(key, &sum_parts(parts.values()));
+            }
+            let is_spoofed = self.spoofed.contains_key(key);
+            let flooded_surge = FloodedSurge { key, surge, floods, parts, is_spoofed };
+            self.alerts.add_alerts(flooded_surge, epoch, &self.destinations);
+            self.region_levels.record_flood(key, rules);
+            let max_rise =
+                if parts.is_empty() { MAX_UNATTRIBUTED_RISE } else { MAX_ATTRIBUTED_RISE };
             for key in [key, key.to_region::<F>()] {
                 for key in LightSenders::ALL.map(|it| key.to_part(it)).into_iter().chain([key]) {
                     self.destinations.limit_rise(key, max_rise, rules);
                 }
             }
         }
-        senders.iter().for_each(|it| self.contacts.watch_contacts(&it.dropped_contacts, rules));
+        self.contacts.watch_contacts(senders.iter().flat_map(|it| &it.dropped_contacts), rules);
         let unjudged_count: usize = senders.iter().map(|it| it.unjudged_count).sum();
         if unjudged_count > 0 {
             self.incomplete_epoch_count =
@@ -367,15 +399,17 @@ impl<F: AddressFamily> FloodTracker<F> {
 
     /// Does the part of the last close that its report does not depend on: learning from the epoch.
     pub fn finish_close(&mut self, rules: &Rules) {
-        let (Some(surges), Some(epoch)) = (&self.unfinished_surges.take(), self.last_epoch) else {
+        let (Some(last_surges), Some(epoch)) = (self.unfinished_surges.take(), self.last_epoch)
+        else {
             return;
         };
+        let surges = &last_surges;
         self.contacts.open_epoch(rules);
         let held_count = self.count_held_votes();
         let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
         for partition in &mut self.partitions {
             if rules.has_baselines() {
-                let context = LearningContext { epoch, surges, rules };
+                let context = LearningContext { epoch, surges, noise_key: &self.noise_key, rules };
                 self.dropped_rate_count += partition.learn_rates(&mut self.destinations, context);
             }
             partition.table.open_epoch(surges, rules);
@@ -392,19 +426,20 @@ impl<F: AddressFamily> FloodTracker<F> {
         }
         self.destinations.open_epoch::<F>(rules);
         let row_count = self.partitions.iter().map(|it| it.table.count_rows()).sum();
-        self.shrinker = Shrinker { row_count, ..Shrinker::default() };
+        self.shrinker = Shrinker { row_count, last_surges, ..Shrinker::default() };
     }
 
     /// Must follow [`Self::finish_close`].
     pub fn save_state(&self, rules: &Rules) -> SavedTracker<F> {
         let copy_rates = |it: &Partition<F>| [it.host_rates.clone(), it.source_rates.clone()];
-        SavedTracker {
-            baselines: self.destinations.save_baselines(rules),
-            usual_rates: self.partitions.iter().map(copy_rates).collect(),
-        }
+        let mut baselines = self.destinations.save_baselines(rules);
+        baselines.extend(self.region_levels.save_levels());
+        SavedTracker { baselines, usual_rates: self.partitions.iter().map(copy_rates).collect() }
     }
 
-    pub fn restore_state(&mut self, saved: SavedTracker<F>, rules: &Rules) {
+    /// `saved` is as of `epoch`.
+    pub fn restore_state(&mut self, mut saved: SavedTracker<F>, epoch: Epoch, rules: &Rules) {
+        self.region_levels.restore_levels(&mut saved.baselines, epoch);
         self.contacts.record_restart();
         self.destinations.restore_baselines(saved.baselines, rules);
         for (partition, rates) in self.partitions.iter_mut().zip(saved.usual_rates) {

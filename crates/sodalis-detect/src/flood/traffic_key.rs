@@ -10,6 +10,8 @@ use crate::address::AddressFamily;
 const VECTOR_MASK: u64 = 0x3f;
 /// The key of a prefix or region has its [`LightSenders`], if any, from this bit on.
 const LIGHT_SENDERS_SHIFT: u32 = 62;
+/// These bits mark the ordinary level of a region among the saved baselines.
+const LEVEL_BITS: u64 = 3 << LIGHT_SENDERS_SHIFT;
 
 /// The leading bits of a /24 or /48, or of a *region*: a /16 or /32.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +59,22 @@ impl TrafficKey {
 
     pub fn is_region(self) -> bool {
         matches!(self.get_destination(), Destination::Region(_))
+    }
+
+    /// Returns whether it is the key of all traffic to a region, and not of a part.
+    pub fn is_whole_region(self) -> bool {
+        self.is_region() && self.0 >> LIGHT_SENDERS_SHIFT == 0
+    }
+
+    /// Returns the key under which the ordinary level of this region is saved.
+    pub fn to_level(self) -> Self {
+        Self(self.0 | LEVEL_BITS)
+    }
+
+    /// The inverse of [`Self::to_level`].
+    pub fn find_level_region(self) -> Option<Self> {
+        (self.is_region() && self.0 & LEVEL_BITS == LEVEL_BITS)
+            .then_some(Self(self.0 & !LEVEL_BITS))
     }
 
     /// Returns whether it is the key of all traffic to a prefix, and not of a part.

@@ -10,6 +10,7 @@ use super::rate_table::RateTable;
 use super::row::{FloodRow, FlowKind, compute_mean_packets};
 use super::senders::PacketMix;
 use crate::address::AddressFamily;
+use crate::secret::NoiseKey;
 use crate::settings::Rules;
 
 /// A usual rate is forgotten this many times more slowly than it is learned: with a time constant
@@ -37,6 +38,8 @@ pub struct UsualRate {
     pub has_carried_data: bool,
     /// Whether it has sent a row of [`is_datagram_answer`] in any epoch.
     pub has_answered: bool,
+    /// The samples that it has learned from in `last_epoch`. A full table of rows teaches an epoch in parts.
+    pub epoch_samples: u8,
 }
 
 /// What the member knows about a sender.
@@ -74,11 +77,12 @@ fn is_datagram_answer<F: AddressFamily>(row: &FloodRow<F>) -> bool {
 #[serde(bound = "")]
 pub struct UsualRates<F: AddressFamily>(RateTable<F>);
 
-/// The closed epoch from which rates are learned.
+/// The epoch from which rates are learned.
 #[derive(Clone, Copy)]
 pub struct LearningContext<'a> {
     pub epoch: Epoch,
     pub surges: &'a Surges,
+    pub noise_key: &'a NoiseKey,
     pub rules: &'a Rules,
 }
 
@@ -110,6 +114,10 @@ impl<F: AddressFamily> UsualRates<F> {
         }
     }
 
+    pub fn contains_prefix(&self, index: u64) -> bool {
+        self.0.get_rate(index).is_some()
+    }
+
     /// Raises the rate of the prefix at `index` towards that of its `rows` of the closed epoch, or to
     /// that rate at once if they belong to a warm-up. A flooder that `has_vote` loses its usual rate.
     ///
@@ -119,7 +127,7 @@ impl<F: AddressFamily> UsualRates<F> {
         index: u64,
         rows: impl Iterator<Item = &'a FloodRow<F>> + Clone,
         has_vote: bool,
-        LearningContext { epoch, surges, rules }: LearningContext,
+        LearningContext { epoch, surges, rules, .. }: LearningContext,
     ) {
         let Some(span) = rows.clone().map(FloodRow::get_span).reduce(Span::extend_to) else {
             return;
@@ -139,10 +147,16 @@ impl<F: AddressFamily> UsualRates<F> {
         if has_vote && (is_surging || surging_packets == 0.0) {
             return self.0.queue_update(index, None);
         }
-        let (packets, now) = (compute_mean_packets(rows.clone()), epoch.0 as u32);
+        let now = epoch.0 as u32;
         let first_epoch = now.wrapping_add(PROBER_EPOCH_OFFSET);
         let new_rate = UsualRate { first_epoch, is_provisional: true, ..UsualRate::default() };
         let mut rate = self.0.get_rate(index).unwrap_or(new_rate);
+        let samples: f32 = rows.clone().map(|row| row.samples).sum();
+        let earlier_samples = if rate.last_epoch == now { rate.epoch_samples } else { 0 };
+        rate.epoch_samples = earlier_samples.saturating_add(samples as u8);
+        let added_packets = compute_mean_packets(rows.clone());
+        let earlier_packets = added_packets * f32::from(earlier_samples) / samples;
+        let packets = earlier_packets + added_packets;
         let mut age = now.wrapping_sub(rate.first_epoch);
         if age >= PROBER_EPOCH_OFFSET && !rows.clone().all(is_probe_like) {
             (rate.first_epoch, age) = (now, 0);
@@ -166,7 +180,8 @@ impl<F: AddressFamily> UsualRates<F> {
         if weight > 0.0 && now.wrapping_sub(bound.last_epoch) <= rules.baseline_epochs / 4 {
             usual_packets = usual_packets.max(bound.packets.min(packets));
         }
-        rate.packets = usual_packets + weight * (packets - usual_packets).max(0.0);
+        rate.packets =
+            usual_packets + weight * (packets - usual_packets.max(earlier_packets)).max(0.0);
         rate.has_carried_data = rate.has_carried_data || PacketMix::from_rows(rows).carries_data;
         rate.last_epoch = now;
         self.0.queue_update(index, Some(rate));
@@ -174,6 +189,6 @@ impl<F: AddressFamily> UsualRates<F> {
 
     /// Applies what the epoch has taught, within `max_bytes`. Returns the number of dropped rates.
     pub fn finish_epoch(&mut self, max_bytes: usize, context: LearningContext) -> usize {
-        self.0.apply_updates(max_bytes / RateTable::<F>::ENTRY_BYTES, context.epoch, context.rules)
+        self.0.apply_updates(max_bytes / RateTable::<F>::ENTRY_BYTES, context)
     }
 }

@@ -1,7 +1,7 @@
 //! Turning the rows of floods into votes, and holding each vote for the flood window.
 
 use foldhash::{HashMap, HashSet};
-use sodalis_protocol::Epoch;
+use sodalis_protocol::{DetectionSettings, Epoch};
 use sodalis_sketch::{Attributes, FlagSet, Kind, Level, Measure, Prefix, Vector};
 
 use super::buckets::Span;
@@ -10,13 +10,22 @@ use crate::address::AddressFamily;
 use crate::report::evidence::SourceEvidence;
 use crate::report::output::{Output, PrefixVote};
 use crate::scan::row::{COUNT_SCALE, SaturatingSet};
-use crate::settings::Rules;
+use crate::settings::{MemberPolicy, Rules};
 
 /// Records that cover this time may be a whole pulse.
 const MIN_LONG_SECONDS: f32 = 15.0;
 /// A new vote for such records outlasts the flood window by this part of it. It then meets a vote that is
 /// cast a whole window later.
 pub const EXTENSION_DIVISOR: u32 = 6;
+
+/// Returns the earlier epochs on whose records a flood vote can depend. It is cast for the samples of one flood
+/// window, held for another, and then repeated for the vote lifetime.
+pub fn count_flood_input_epochs(detection: &DetectionSettings, epoch_seconds: u32) -> u32 {
+    let rules = Rules::new(detection, &MemberPolicy::default(), epoch_seconds);
+    let window_epochs = rules.flood_window_epochs;
+    (2 * window_epochs + window_epochs / EXTENSION_DIVISOR).saturating_sub(2)
+        + rules.vote_lifetime_epochs
+}
 
 /// The votes that one partition has found in one epoch.
 #[derive(Default)]

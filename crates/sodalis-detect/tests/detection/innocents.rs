@@ -1,9 +1,11 @@
 //! Innocent sources that the plain rules list and the default ones do not.
 
+mod faults;
 mod flood_targets;
 mod forgotten_evidence;
 mod misread_records;
 mod open_bugs;
+mod random_spoofing;
 mod spoofed_shapes;
 
 use std::net::{IpAddr, Ipv4Addr};

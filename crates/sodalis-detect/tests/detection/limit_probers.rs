@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use rand::{Rng, SeedableRng};
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
-use sodalis_sketch::{Level, Report};
+use sodalis_sketch::{Level, Prefix, Report};
 
 use crate::prober::{Errors, measure_errors};
 use crate::traffic::*;
@@ -55,7 +55,7 @@ impl LimitProber {
 }
 
 /// The probers that must do no better than guessing.
-pub const DEFEATED_PROBERS: [LimitProber; 10] = [
+pub const DEFEATED_PROBERS: [LimitProber; 11] = [
     LimitProber::new(
         "SYN records an epoch, by the limit on rows",
         (0, 1_000_000),
@@ -101,6 +101,12 @@ pub const DEFEATED_PROBERS: [LimitProber; 10] = [
     ),
     LimitProber::new("A /24's sampled SYNs, by flooding two /24s", (0, 800), 1, flood_two_prefixes),
     LimitProber::new("A /24's sampled SYNs, by a ramp", (1000, 2500), 1, raise_rate),
+    LimitProber::new(
+        "Senders with a usual rate, by filling their table",
+        (0, 250_000),
+        SCALE,
+        fill_rates,
+    ),
 ];
 
 /// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
@@ -384,4 +390,38 @@ fn count_sweeps(member: &mut Member, ack_count: u32, rng: &mut SeededRng) -> f64
         count_listed_probers(&member.run_epoch([]).report)
     };
     (0..10).map(|_| run_epoch()).sum()
+}
+
+/// Returns a host in one of the detector's 127 partitions. Each `index` has another /24.
+fn get_partition_host(partition: u32, index: u32) -> IpAddr {
+    let block = (96_u32 << 8).next_multiple_of(127) + partition + 127 * (index % 64);
+    Ipv4Addr::from_bits((block << 16) + index / 64 * 256 + 1).into()
+}
+
+/// Returns the number of partitions whose host with index 0 has a vote.
+fn count_listed_markers(report: &Report) -> f64 {
+    let votes = list_votes(report);
+    let has_vote = |&partition: &u32| {
+        Prefix::list_containing(get_partition_host(partition, 0)).all(|it| votes.contains(&it))
+    };
+    (0..127).filter(has_vote).count() as f64
+}
+
+fn create_time_answer(source: IpAddr, destination: [u8; 4], sample_count: u64) -> FlowRecord {
+    create_udp(source, destination.into(), (123, 40_000), sample_count, 468)
+}
+
+/// Gives each partition another number of senders. Those that overflow spare a light reflector.
+fn fill_rates(member: &mut Member, sender_count: u32, rng: &mut SeededRng) -> f64 {
+    let unsample = |record| FlowRecord { sampling_interval: None, ..record };
+    let create_usual = |source| unsample(create_time_answer(source, [198, 18, 1, 1], 20));
+    member.run_epoch((0..sender_count).map(|_| create_usual(draw_client(rng))));
+    let own_hosts =
+        (0..127).flat_map(|it| (1..=it).map(move |index| get_partition_host(it, index)));
+    member.run_epoch(own_hosts.map(create_usual));
+    (0..3).for_each(|_| _ = member.run_epoch([create_established(get_prober(1))]));
+    let markers = (0..127)
+        .map(|it| unsample(create_time_answer(get_partition_host(it, 0), [198, 19, 1, 1], 40)));
+    let flood = create_time_answer(get_prober(0), [198, 19, 1, 1], 2000);
+    count_listed_markers(&member.run_epoch(markers.chain([flood])).report)
 }

@@ -1,5 +1,6 @@
 //! Floods that a warm-up, a table's limit, a port or an override must not hide.
 
+mod alert_periods;
 mod exemptions;
 mod feed_changes;
 mod held_vectors;

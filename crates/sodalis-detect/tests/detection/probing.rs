@@ -29,10 +29,32 @@ fn ordinary_rate_leaks_under_the_plain_rule_only() {
 
 #[test]
 fn limits_show_no_ordinary_count() {
-    for prober in &DEFEATED_PROBERS {
-        let errors = prober.measure_errors(40);
-        assert!(errors.probing > 0.85 * errors.guessing, "{}: {errors:?}", prober.name);
-    }
+    let errors = DEFEATED_PROBERS.iter().map(|prober| (prober.name, prober.measure_errors(40)));
+    let leaks = Vec::from_iter(errors.filter(|(_, it)| it.probing <= 0.85 * it.guessing));
+    assert!(leaks.is_empty(), "{leaks:?}");
+}
+
+/// The prober overfills the table of usual rates with lighter hosts than the member's own senders.
+#[test]
+#[should_panic(expected = "the vote shows the rate of the ordinary senders")]
+fn full_table_shows_no_rate_of_the_ordinary_senders() {
+    let create_answers = |first_octet: u32, count: u32, packets| {
+        (0..count).map(move |index| {
+            let source = ((first_octet << 24) + (index << 16) + 1).to_be_bytes().into();
+            let record = create_udp(source, [198, 18, 1, 1].into(), (123, 40_000), packets, 76);
+            FlowRecord { sampling_interval: None, ..record }
+        })
+    };
+    let [light, heavy] = [10, 100].map(|packets| {
+        let mut member = Member::with_memory_limit(4);
+        member.run_epoch(create_answers(32, 6000, packets));
+        member.run_epoch(create_answers(64, 8000, 2));
+        (0..3).for_each(|_| _ = member.run_epoch(create_answers(64, 1, 2)));
+        let flood = create_answers(12, 10, 200_000).chain(create_answers(13, 1, 100));
+        list_sources(&member.run_epoch(flood).report).len()
+    });
+    assert!(light >= 10 && heavy >= 10, "the flood is not listed");
+    assert_eq!(light, heavy, "the vote shows the rate of the ordinary senders");
 }
 
 #[test]

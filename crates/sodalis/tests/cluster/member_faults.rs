@@ -157,6 +157,33 @@ fn terminated_gateway_keeps_the_probes_of_its_open_epoch_and_is_marked() {
 }
 
 #[test]
+fn restart_is_a_window_gap_for_the_flood_window_although_the_scan_window_is_shorter() {
+    let settings = format!(
+        "{SETTINGS}detection.scan_window_seconds = 2\ndetection.flood_window_seconds = 600"
+    );
+    let mut cluster = TestCluster::start_with_settings(
+        &settings,
+        &LayoutParameters::new_minimal(),
+        "--members 6",
+    );
+    let path = cluster.get_process("m01").data_dir.join("collectors-v1.json");
+    wait_until("m01 has saved that it has had records", || {
+        cluster.send_records("m01", &create_probes(0, "11.0.0.7", 1));
+        let saved: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).ok()?).ok()?;
+        (saved["has_records"] == true).then_some(())
+    });
+    cluster.stop_process("m01", Signal::SIGTERM);
+    cluster.restart_process("m01");
+
+    let first_epoch = cluster.wait_for_contributors(6).epoch + 2;
+    let result = wait_until("m01 is a full contributor", || {
+        let result = cluster.wait_for_contributors(6);
+        (result.epoch >= first_epoch && result.partial_contributors.is_empty()).then_some(result)
+    });
+    assert!(format_all(&result.window_gap_contributors).contains(&"m01".into()), "{result:?}");
+}
+
+#[test]
 fn gateway_keeps_its_count_baselines_across_a_restart() {
     let layout = LayoutParameters::new_minimal();
     let mut cluster = TestCluster::start_with_settings(SETTINGS, &layout, "--members 6");

@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
 
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use sodalis_detect::{EpochReport, Warning};
 use sodalis_flow::FlowRecord;
 use sodalis_sketch::Vector;
 
+use super::faults::Fault;
 use crate::flood_traffic::*;
 use crate::traffic::*;
 
@@ -50,13 +53,6 @@ fn count_listed(output: &EpochReport) -> [usize; 2] {
 
 fn has_memory_warning(output: &EpochReport) -> bool {
     output.evidence.warnings.iter().any(|it| matches!(it, Warning::MemoryLimitReached { .. }))
-}
-
-fn restart_with_limit(member: &mut Member, family_limit_mib: u32, skipped_count: u64) {
-    let saved = postcard::to_stdvec(&member.detector.save_window()).unwrap();
-    let epoch = member.epoch + skipped_count;
-    *member = Member { epoch, ..Member::with_memory_limit(family_limit_mib) };
-    member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
 }
 
 /// Runs `epoch_count` epochs of 50 usual time servers and `peer_count` new peers each, and then a flood of
@@ -254,18 +250,9 @@ fn no_fault_lists_a_usual_server() {
             if index == fault_index {
                 let skipped_count = [0, 3, 30, 170][rng.random_range(0..4)];
                 match seed % 3 {
-                    _ if seed >= 48 => {
-                        let mut settings = create_settings();
-                        settings.detection.memory_limit_mib = 2 * family_limit_mib;
-                        settings.address_space.push(parse_prefix("78.0.0.0/22"));
-                        member.detector.update_settings(&Default::default(), &settings);
-                        member.counter = sodalis_detect::Counter::new(
-                            &settings.address_space,
-                            &settings.unused_space,
-                        );
-                    }
-                    0 => restart_with_limit(&mut member, family_limit_mib, skipped_count),
-                    1 => (0..skipped_count).for_each(|_| _ = member.run_epoch([])),
+                    _ if seed >= 48 => Fault::Reload.apply_fault(&mut member, family_limit_mib),
+                    0 => Fault::Restart(skipped_count).apply_fault(&mut member, family_limit_mib),
+                    1 => Fault::Outage(skipped_count).apply_fault(&mut member, family_limit_mib),
                     _ => {
                         family_limit_mib = 4;
                         let mut settings = create_settings();
@@ -283,6 +270,79 @@ fn no_fault_lists_a_usual_server() {
         }
         assert_eq!(listed_counts, [[0, 0], [0, 300]].into(), "seed={seed}");
     }
+}
+
+/// Returns the innocent hosts and the attackers that are listed when a flood of `vector` hits the destination of 10
+/// steady senders, each with at least `min_samples` in an epoch. Clients with `client_samples` fill the table of rows.
+fn flood_steady_senders(
+    (vector, min_samples): (Vector, u32),
+    client_samples: u64,
+    (family_limit_mib, fault): (u32, Fault),
+    seed: u64,
+) -> [usize; 2] {
+    let (mut member, mut rng) =
+        (Member::with_memory_limit(family_limit_mib), SeededRng::seed_from_u64(seed));
+    let (fault_index, mut counts) = (rng.random_range(25..34), [0, 0]);
+    let create_sample = |source| create_traffic(vector, source, VICTIM, 100);
+    run_idle_epochs(&mut member, 4);
+    for index in 0..34 {
+        if index == fault_index {
+            fault.apply_fault(&mut member, family_limit_mib);
+        }
+        let client_count = if index < 30 { 12_000 } else { 0 };
+        let mut records = Vec::from_iter((0..client_count).map(|index| FlowRecord {
+            packets: Some(client_samples),
+            sampling_interval: None,
+            ..create_client_data(index)
+        }));
+        for sender in list_spread_hosts(INNOCENT, 10) {
+            let sample_count = min_samples + rng.random_range(0..2);
+            records.extend((0..sample_count).map(|_| create_sample(sender)));
+        }
+        if index >= 30 {
+            records.extend(create_senders(vector, ATTACKER, 30, 10_000));
+        }
+        records.iter_mut().for_each(|it| it.age_millis = rng.random_range(0..10_000));
+        records.shuffle(&mut rng);
+        let listed = count_listed(&member.run_epoch(records));
+        counts = [0, 1].map(|index| counts[index].max(listed[index]));
+    }
+    counts
+}
+
+#[test]
+fn no_memory_limit_or_fault_lists_a_steady_sender_of_any_vector() {
+    let check_seed = |seed| {
+        let mut rng = SeededRng::seed_from_u64(seed);
+        let senders =
+            ([Vector::Syn, Vector::SynAck, Vector::Dns][seed as usize % 3], rng.random_range(2..6));
+        let (client_samples, fault) = (rng.random_range(1..10), Fault::draw_fault(&mut rng));
+        let limit_mib = [2, 4, 1024][rng.random_range(0..3)];
+        let counts = flood_steady_senders(senders, client_samples, (limit_mib, fault), seed);
+        (counts != [0, 30]).then(|| {
+            format!("seed={seed} {senders:?} client_samples={client_samples} limit_mib={limit_mib} {fault:?}: {counts:?}")
+        })
+    };
+    let failures: Vec<_> = (0..18).into_par_iter().filter_map(check_seed).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn single_samples_that_a_full_table_drops_are_counted_in_the_warning() {
+    let mut member = Member::with_memory_limit(4);
+    let records = (0..50_000).map(|index| FlowRecord {
+        sampling_interval: None,
+        ..create_udp(get_peer(index), get_customer(index), (40_000, 7777), 1, 100)
+    });
+    let warnings = member.run_epoch(records).evidence.warnings;
+    let [Warning::MemoryLimitReached { dropped_entry_count }] = warnings[..] else {
+        panic!("expected one warning about the memory limit");
+    };
+    // The table holds at most 21,845 rows.
+    assert!(
+        (28_155..=50_000).contains(&dropped_entry_count),
+        "dropped_entry_count={dropped_entry_count}"
+    );
 }
 
 /// Returns the hosts that are listed among 20 bots, and among 500 reflectors beside 12 asked servers, after
@@ -324,6 +384,25 @@ fn contacts_of_other_prefixes_hide_no_attackers() {
 #[should_panic(expected = "missed attackers")]
 fn contacts_that_saturate_the_filter_hide_no_attackers() {
     assert_attackers_are_listed(500_000);
+}
+
+/// A prober could otherwise choose an address that the filter matches only if it has a named peer.
+#[test]
+fn false_positives_of_a_full_table_of_peers_depend_on_the_secret() {
+    let list_spared_hosts = |noise_seed| {
+        let mut member = Member::with_memory_limit(8);
+        member.set_noise_seed(noise_seed);
+        run_idle_epochs(&mut member, 4);
+        member.add_records(create_requests(12, 161).chain((0..40_000).map(OUTBOUND_KINDS[2])));
+        let answers =
+            [create_answers(INNOCENT, 12, 161, 5), create_answers(ATTACKER, 4000, 161, 5)];
+        let listed = BTreeSet::from_iter(list_hosts(&member.run_epoch(answers.concat()).report));
+        let attackers = list_spread_hosts(ATTACKER, 4000).map(|host| host.to_string());
+        BTreeSet::from_iter(attackers.filter(|host| !listed.contains(host)))
+    };
+    let [first, second] = [1, 2].map(list_spared_hosts);
+    let (count, shared_count) = (first.len(), first.intersection(&second).count());
+    assert!(count >= 20 && shared_count < count / 2, "count={count} shared_count={shared_count}");
 }
 
 /// Returns the listed hosts in each of 20 epochs of `records`, beside contacts that saturate every table.

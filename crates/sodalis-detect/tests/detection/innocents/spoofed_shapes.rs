@@ -46,7 +46,7 @@ const SCAN_LIKE_FLOODS: [(&str, CreatePacket); 4] = [
 ];
 
 /// Returns the prefixes for which three members vote in one epoch, if each gets the records of `draw_epoch`.
-fn list_released_prefixes(
+pub fn list_released_prefixes(
     epoch_count: u32,
     draw_epoch: impl Fn(&mut SeededRng) -> Vec<FlowRecord>,
 ) -> BTreeSet<Prefix> {
@@ -72,7 +72,7 @@ fn list_released_at_limit(
     vote_counts.into_iter().filter(|&(_, count)| count == 3).map(|(key, _)| key.0).collect()
 }
 
-fn count_hosts(prefixes: &BTreeSet<Prefix>) -> usize {
+pub fn count_hosts(prefixes: &BTreeSet<Prefix>) -> usize {
     prefixes.iter().filter(|prefix| prefix.level.is_host()).count()
 }
 
@@ -146,50 +146,6 @@ fn spoofed_flood_that_repeats_each_address_lists_no_host() {
         }
     }
     assert_eq!(failures, []);
-}
-
-/// Each seed draws the protocol, the ports, the length, the targets, the range, the rate and the grouping into records.
-#[test]
-fn randomly_spoofed_flood_of_any_shape_lists_no_host() {
-    for seed in 0..64 {
-        let mut rng = SeededRng::seed_from_u64(seed);
-        let protocol = [1, 6, 6, 17, 17, 17, 47, 200][rng.random_range(0..8)];
-        let source_port =
-            [None, Some(53), Some(123), Some(443), Some(40_000)][rng.random_range(0..5)];
-        let port = [None, Some(22), Some(80), Some(7777)][rng.random_range(0..4)];
-        let (tcp_flags, packet_bytes) =
-            (rng.random_range(0..64), [40, 60, 540, 1400][rng.random_range(0..4)]);
-        let (address_count, has_flow_cache) =
-            ([1, 256, 16_384][rng.random_range(0..3)], rng.random());
-        let range = match rng.random_ratio(1, 4) {
-            true => format!("2a00::/{}", rng.random_range(24..=55)),
-            false => format!("48.0.0.0/{}", rng.random_range(8..=23)),
-        };
-        let (range, draw_count) = (parse_prefix(&range), 3000 << rng.random_range(0..4));
-        let released = list_released_prefixes(3, |rng| {
-            let mut flows = BTreeMap::<_, u64>::new();
-            for index in 0..draw_count {
-                let [high, low] = rng.random_range(0..address_count as u16).to_be_bytes();
-                let source = draw_address(range, rng);
-                let ports = [source_port, port].map(|it| it.unwrap_or_else(|| rng.random()));
-                let ports = if matches!(protocol, 6 | 17) { ports } else { [0; 2] };
-                let record_index = if has_flow_cache { 0 } else { index };
-                *flows
-                    .entry((source, get_used_address(source, high, low), ports, record_index))
-                    .or_default() += 1;
-            }
-            let create_record =
-                |((source, destination, ports, _), packets): ((_, _, [u16; 2], _), _)| FlowRecord {
-                    protocol: Some(protocol),
-                    tcp_flags: (protocol == 6).then_some(tcp_flags),
-                    icmp_type: (protocol == ICMP).then_some(8),
-                    duration_millis: Some(if packets > 1 { 5000 } else { 0 }),
-                    ..create_udp(source, destination, ports.into(), packets, packet_bytes)
-                };
-            flows.into_iter().map(create_record).collect()
-        });
-        assert_eq!(count_hosts(&released), 0, "seed={seed} range={range} protocol={protocol}");
-    }
 }
 
 #[test]
@@ -352,9 +308,16 @@ fn spoofed_datagrams_from_any_number_of_ports_list_no_host() {
 }
 
 #[test]
-#[should_panic(expected = "forged hosts are listed")]
 fn spoofed_bursts_with_one_record_each_list_no_host() {
     assert_spoofed_datagrams_list_no_host(&[1, 4, 64, 1000, 30_000], 12);
+}
+
+#[test]
+#[should_panic(expected = "forged hosts are listed")]
+fn sparse_spoofed_bursts_list_no_host() {
+    let released =
+        list_released_prefixes(1, |rng| draw_flows(create_ping, "45.16.0.0/14", 12_000, 12, rng));
+    assert_eq!(count_hosts(&released), 0, "forged hosts are listed");
 }
 
 #[test]
@@ -379,18 +342,50 @@ fn real_bots_that_send_equal_bursts_are_listed() {
     }
 }
 
-/// Returns the name, the range and the listed host count of each case that `is_selected` and lists a host.
-fn list_failures_at_memory_limit(
-    is_selected: fn(&str, &str) -> bool,
-) -> Vec<(&'static str, &'static str, usize)> {
+#[test]
+fn records_with_two_bursts_do_not_hide_real_bots() {
+    for (bot_count, period_millis, merged_count) in
+        [(3000, 15_000, 1), (3000, 30_000, 40), (600, 5000, 1), (20_000, 15_000, 5)]
+    {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        let range = parse_prefix("45.7.0.0/16");
+        let bots = BTreeMap::from_iter(
+            (0..bot_count)
+                .map(|_| (draw_address(range, &mut rng), rng.random_range(0..period_millis))),
+        );
+        for epoch_index in 0..8 {
+            let end_millis = 10_000 * (epoch_index + 1);
+            let mut records = Vec::new();
+            for (&bot, &phase) in &bots {
+                let times = (phase..end_millis).step_by(period_millis as usize);
+                for millis in times.filter(|it| it + 10_000 >= end_millis) {
+                    let packets = if records.len() < merged_count { 200 } else { 100 };
+                    records.push(FlowRecord {
+                        src_port: Some(rng.random_range(32_768..60_000)),
+                        packets: Some(packets),
+                        bytes: Some(40 * packets),
+                        age_millis: end_millis - 1 - millis,
+                        sampling_interval: NonZeroU32::new(100),
+                        ..create_syn(bot, get_victim(bot), 80)
+                    });
+                }
+            }
+            let host_count = list_hosts(&run_records(&mut member, records)).len();
+            assert!(
+                end_millis < period_millis + 20_000 || host_count == bots.len(),
+                "bot_count={bot_count} period_millis={period_millis} epoch_index={epoch_index} host_count={host_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
     let mut failures = Vec::new();
     for (name, create_packet) in FIXED_PORT_FLOODS[..2].iter().chain(&SCAN_LIKE_FLOODS) {
         for (range, packet_count) in
             [("45.16.0.0/24", 12_000), ("45.16.0.0/21", 8000), ("45.16.0.0/18", 30_000)]
         {
-            if !is_selected(name, range) {
-                continue;
-            }
             let draw_epoch = |rng: &mut SeededRng| {
                 let draw_packet = |_| FlowRecord {
                     sampling_interval: NonZeroU32::new(if name.contains("random") {
@@ -408,21 +403,5 @@ fn list_failures_at_memory_limit(
             }
         }
     }
-    failures
-}
-
-#[test]
-fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
-    assert_eq!(
-        list_failures_at_memory_limit(|name, range| (name, range) != ("DNS", "45.16.0.0/21")),
-        []
-    );
-}
-
-#[test]
-#[should_panic(expected = "forged hosts are listed")]
-fn spoofed_dns_answers_beyond_the_memory_limit_list_no_host() {
-    let failures =
-        list_failures_at_memory_limit(|name, range| (name, range) == ("DNS", "45.16.0.0/21"));
-    assert_eq!(failures, [], "forged hosts are listed");
+    assert_eq!(failures, []);
 }

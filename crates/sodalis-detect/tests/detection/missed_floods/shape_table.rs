@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use rayon::prelude::*;
 use sodalis_detect::Counter;
-use sodalis_flow::protocol::{TCP, UDP};
+use sodalis_flow::protocol::{ICMP, TCP, UDP};
 use sodalis_flow::{Decoder, ExporterId, ExporterPolicy, FlowRecord};
 use sodalis_protocol::DetectionSettings;
 use sodalis_sketch::Report;
@@ -32,6 +32,8 @@ enum Event {
     /// The exporter pauses for 5 s, opens another socket, and restarts its sequence.
     SourcePort,
 }
+
+const EVENTS: [Event; 4] = [Event::None, Event::Reload, Event::Restart, Event::SourcePort];
 
 /// Returns the exporter that a decoder names in each second, for one datagram a second.
 fn list_exporter_ids(event: Event) -> Vec<ExporterId> {
@@ -96,10 +98,15 @@ fn run_flood(exports: &[(u32, FlowRecord)], is_ipv6: bool, event: Event) -> Repo
 }
 
 /// Returns the cases in which `flood` has no alert, or a tenth of its senders have no vote.
-fn list_misses(name: &str, flood: Workload, events: &[Event]) -> Vec<String> {
+fn list_misses(
+    name: &str,
+    flood: Workload,
+    meters: &[(u32, u32)],
+    events: &[Event],
+) -> Vec<String> {
     let flood = Workload { skew: 1.0, seconds: 10 * FIRST_INDEX..10 * EPOCH_COUNT, ..flood };
     let mut misses = Vec::new();
-    for (sampling_interval, flush_millis) in METERS {
+    for &(sampling_interval, flush_millis) in meters {
         let meter = Meter { sampling_interval, flush_millis, seed: 1 };
         let exports = meter.list_exports(std::slice::from_ref(&flood));
         for (is_ipv6, &event) in
@@ -144,8 +151,7 @@ fn each_shape_gets_its_votes_and_its_alert() {
         ("other streams", one, create(UDP, (Ephemeral, Fixed(7777)), &[(1, 0, 60..=1200)], 1)),
     ];
     let check_row = |(name, targets, flood): (&str, &[u32], Workload)| {
-        let events = [Event::None, Event::Reload, Event::Restart, Event::SourcePort];
-        let check_target = |&address_count| list_misses(name, Workload { address_count, ..flood.clone() }, &events);
+        let check_target = |&address_count| list_misses(name, Workload { address_count, ..flood.clone() }, &METERS, &EVENTS);
         Vec::from_iter(targets.iter().flat_map(check_target))
     };
     let misses: Vec<_> = rows.into_par_iter().flat_map(check_row).collect();
@@ -158,8 +164,80 @@ fn flood_of_empty_segments_is_listed_with_any_flags() {
         let packets = Vec::leak(vec![(1, flags, 40..=40)]);
         let flood =
             create_workload(TCP, (Ephemeral, Fixed(80)), packets, [30, COUNTLESS, 1, 200_000]);
-        list_misses(&format!("flags={flags:#04x}"), flood, &[Event::None])
+        let (name, index) = (format!("flags={flags:#04x}"), usize::from(flags));
+        let mut misses = list_misses(&name, flood.clone(), &METERS, &[Event::None]);
+        // Each further target has one of the meters and one of the events.
+        for (offset, address_count) in TARGETS.into_iter().enumerate() {
+            let (meter, event) = (METERS[(index + offset) % 3], EVENTS[(index / 3 + offset) % 4]);
+            misses.extend(list_misses(
+                &name,
+                Workload { address_count, ..flood.clone() },
+                &[meter],
+                &[event],
+            ));
+        }
+        misses
     };
     let misses: Vec<_> = (0..64).into_par_iter().flat_map(check_flags).collect();
     assert!(misses.is_empty(), "{}", misses.join("\n"));
+}
+
+#[test]
+#[rustfmt::skip]
+fn other_packets_of_each_shape_get_their_votes_and_their_alert() {
+    let create = |protocol, ports, packets, flow_count| {
+        create_workload(protocol, ports, packets, [30, flow_count, 1, 200_000])
+    };
+    let (many, one, no_ports) = (&TARGETS[..], &TARGETS[..1], (Fixed(0), Fixed(0)));
+    let amplified = create(UDP, (Fixed(53), Ephemeral), &[(1, 0, 1480..=1480)], COUNTLESS);
+    let lookups = create(UDP, (Fixed(53), Ephemeral), &[(1, 0, 100..=200)], COUNTLESS);
+    let rows = [
+        ("pings", many, create(ICMP, no_ports, &[(1, 0, 84..=84)], COUNTLESS)),
+        ("unserved protocol", many, create(200, no_ports, &[(1, 0, 60..=1000)], COUNTLESS)),
+        ("fragmented answers", many, Workload { fragment_count: 2, ..amplified }),
+        ("resets of servers", many, create(TCP, (Fixed(443), Ephemeral), &[(1, 0x04 | ACK, 40..=40)], COUNTLESS)),
+        ("small DNS answers", &TARGETS[1..], Workload { sender_count: 2, packets_per_second: 400_000, ..lookups }),
+        ("GRE streams", one, create(GRE, no_ports, &[(1, 0, 564..=564)], 1)),
+        ("GRE streams of full packets", one, create(GRE, no_ports, &[(1, 0, 1428..=1428)], 1)),
+        ("streams of segments", one, create(TCP, (Ephemeral, Fixed(443)), &[(1, ACK, 40..=40)], 1)),
+    ];
+    let check_row = |(index, (name, targets, flood)): (usize, (&str, &[u32], Workload))| {
+        let check_target = |(offset, &address_count)| {
+            let flood = Workload { address_count, ..flood.clone() };
+            list_misses(name, flood, &[METERS[(index + offset) % 3]], &EVENTS)
+        };
+        Vec::from_iter(targets.iter().enumerate().flat_map(check_target))
+    };
+    let misses: Vec<_> = rows.into_par_iter().enumerate().flat_map(check_row).collect();
+    assert!(misses.is_empty(), "{}", misses.join("\n"));
+}
+
+/// Returns the last report for 30 senders that each have one stream to another of `address_count` addresses.
+fn run_separate_streams(protocol: u8, address_count: u32) -> Report {
+    let packets = &[(1, ACK, 540..=540)];
+    let flood = create_workload(
+        protocol,
+        (Ephemeral, Fixed(7777)),
+        packets,
+        [30, 1, address_count, 200_000],
+    );
+    let flood = Workload { skew: 1.0, seconds: 10 * FIRST_INDEX..10 * EPOCH_COUNT, ..flood };
+    let meter = Meter { sampling_interval: 500, flush_millis: 15_000, seed: 1 };
+    run_flood(&meter.list_exports(&[flood]), false, Event::None)
+}
+
+#[test]
+fn streams_to_separate_addresses_get_an_alert() {
+    for protocol in [UDP, GRE, TCP] {
+        for &address_count in &TARGETS[1..] {
+            let rates = run_separate_streams(protocol, address_count).activity.flood_rates;
+            assert_eq!(rates.len(), 1, "protocol={protocol} address_count={address_count}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "no vote")]
+fn streams_to_separate_addresses_get_votes() {
+    assert!(!list_sources(&run_separate_streams(UDP, 256)).is_empty(), "no vote");
 }

@@ -1,0 +1,115 @@
+//! Dividing a surge among the vectors of its floods.
+//!
+//! Reflection on an unknown port adds to the totals of `udp`, and the later fragments of a direct flood to those of
+//! `fragment`. Only their senders' other records tell them from a flood of that vector.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use sodalis_sketch::Vector;
+
+use super::buckets::Buckets;
+use super::destinations::Surge;
+use super::partition::{EpochContext, Partition};
+use super::row::FloodRow;
+use super::senders::Senders;
+use super::traffic_key::TrafficKey;
+use crate::address::AddressFamily;
+
+/// The attributed traffic of one surge, by the vector of its votes.
+pub type VectorParts = BTreeMap<Vector, Buckets>;
+
+pub fn sum_parts<'a>(parts: impl IntoIterator<Item = &'a Buckets>) -> Buckets {
+    let mut total = Buckets::default();
+    parts.into_iter().for_each(|part| total.merge_buckets(part));
+    total
+}
+
+/// Returns for each key of `udp` the traffic of all new senders from the ports of its attributed reflectors. Most of
+/// those are too light for a vote.
+pub fn sum_reflection_ports<F: AddressFamily>(
+    senders: &[Senders<F>],
+    partitions: &[Partition<F>],
+    &EpochContext { epoch, rules, surges, parallelism, .. }: &EpochContext<F>,
+) -> HashMap<TrafficKey, Buckets> {
+    let rows = senders.iter().flat_map(|it| it.rows.iter().zip(&it.is_attributed));
+    let is_reflected = |row: &FloodRow<F>| {
+        row.vector == Vector::UdpReflection && row.get_key().get_vector() == Some(Vector::Udp)
+    };
+    let reflected_rows = rows.filter(|&(row, &is_attributed)| is_attributed && is_reflected(row));
+    let ports = HashSet::from_iter(reflected_rows.map(|(row, _)| (row.get_key(), row.source_port)));
+    let mut totals = HashMap::<_, Buckets>::default();
+    if ports.is_empty() {
+        return totals;
+    }
+    let sum_partition = |partition: &Partition<F>| {
+        let mut totals = HashMap::<_, Buckets>::default();
+        for row in partition.table.select_rows(surges) {
+            if ports.contains(&(row.get_key(), row.source_port))
+                && !partition
+                    .host_rates
+                    .get_history(row.get_host(), &[row], false, epoch, rules)
+                    .is_established
+            {
+                for key in [row.get_key(), row.get_key().to_region::<F>()] {
+                    row.add_to_buckets(totals.entry(key).or_default());
+                }
+            }
+        }
+        totals
+    };
+    for (key, part) in parallelism.map_tasks(partitions.iter(), sum_partition).iter().flatten() {
+        totals.entry(*key).or_default().merge_buckets(part);
+    }
+    totals
+}
+
+/// The floods of one surge.
+pub struct SurgeFloods {
+    /// The vector that has all of the surge's excess but `excluded`.
+    pub main_vector: Vector,
+    /// The traffic that is known to have that vector.
+    pub main_traffic: Buckets,
+    pub excluded: Buckets,
+    /// Whether the attributed traffic of other vectors than that of the key leaves no whole threshold.
+    pub is_explained: bool,
+}
+
+impl SurgeFloods {
+    /// `parts` is the attributed traffic among `buckets`, and `reflected` is from [`sum_reflection_ports`]. The
+    /// `flooded_vector` of the key exceeds its threshold whatever the suspects add. Other alerts cover `excluded`.
+    pub fn from_parts(
+        (surge, buckets, excluded): (&Surge, &Buckets, &Buckets),
+        flooded_vector: Option<Vector>,
+        parts: &VectorParts,
+        reflected: Option<&Buckets>,
+    ) -> Option<Self> {
+        let get_packets = |part: &Buckets| part.find_peak().packets;
+        let get_traffic = |vector| match (parts.get(&vector), reflected) {
+            (Some(part), Some(all))
+                if vector == Vector::UdpReflection && get_packets(all) > get_packets(part) =>
+            {
+                Some(all)
+            }
+            (part, _) => part,
+        };
+        let exclude_others = |main_vector| {
+            let others = parts.keys().filter(|&&vector| vector != main_vector);
+            sum_parts(others.filter_map(|&vector| get_traffic(vector)).chain([excluded]))
+        };
+        let remaining_vector = flooded_vector.filter(|&vector| {
+            let explained =
+                buckets.find_peak() - buckets.find_peak_without(&exclude_others(vector));
+            parts.keys().all(|&it| it == vector)
+                || (surge.excess - explained).get_fraction_of(surge.threshold) >= 1.0
+        });
+        let heaviest = parts.iter().max_by(|a, b| get_packets(a.1).total_cmp(&get_packets(b.1)));
+        let main_vector = remaining_vector.or(heaviest.map(|it| *it.0))?;
+        Some(Self {
+            main_vector,
+            main_traffic: get_traffic(main_vector).cloned().unwrap_or_default(),
+            excluded: exclude_others(main_vector),
+            is_explained: remaining_vector.is_none(),
+        })
+    }
+}

@@ -1,0 +1,201 @@
+//! The vector, the start and the end of an alert, beside other floods, ordinary traffic and faults.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use sodalis_flow::FlowRecord;
+use sodalis_sketch::Vector;
+
+use super::region_alerts::{SPOOFED_SYNS, create_spoofed_flood};
+use crate::flood_traffic::*;
+use crate::traffic::*;
+
+const VICTIM: &str = "198.18.1.1";
+
+/// Returns an epoch of UDP to [`VICTIM`] with random ports, or `source_port`, from `source_count` hosts of different /24s.
+fn create_datagrams(
+    (first_octet, source_count): (u32, u32),
+    source_port: Option<u16>,
+    packets_per_second: u32,
+    rng: &mut SeededRng,
+) -> Vec<FlowRecord> {
+    let create_record = |_| {
+        let index = rng.random_range(0..source_count).wrapping_mul(0x9e37_79b1) % (1 << 20);
+        let source = IpAddr::from(((first_octet << 24) + (index << 8) + 7).to_be_bytes());
+        let [random_port, port] = [(); 2].map(|()| rng.random_range(32_768..u16::MAX));
+        create_udp(
+            source,
+            parse_address(VICTIM),
+            (source_port.unwrap_or(random_port), port),
+            1,
+            400,
+        )
+    };
+    (0..packets_per_second / 100).map(create_record).collect()
+}
+
+#[test]
+fn reflection_and_direct_flood_of_one_prefix_each_have_their_own_rate() {
+    for (source_count, is_spoofed) in [(1 << 20, true), (30, false)] {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        for index in 0..12 {
+            let mut records = create_datagrams((48, source_count), None, 1_500_000, &mut rng);
+            records.extend(create_datagrams(
+                (80, 100),
+                Some(7777),
+                60_000 * u32::from(index >= 2),
+                &mut rng,
+            ));
+            let activity = run_records(&mut member, records).activity;
+            let get_rate = |vector| activity.flood_rates.get(&vector).copied().unwrap_or(0);
+            let context =
+                format!("source_count={source_count} index={index} {:?}", activity.flood_rates);
+            assert!((1_400_000..1_600_000).contains(&get_rate(Vector::Udp)), "{context}");
+            assert!(
+                index < 2 || (50_000..70_000).contains(&get_rate(Vector::UdpReflection)),
+                "{context}"
+            );
+            assert_eq!(activity.spoofed_floods.contains_flag(Vector::Udp), is_spoofed, "{context}");
+        }
+    }
+}
+
+#[test]
+fn light_reflectors_on_an_unknown_port_are_no_direct_flood() {
+    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+    for index in 0..8 {
+        // Too few reflectors have two samples in the first epoch, and most never have.
+        let rate = if index == 0 { 200_000 } else { 1_000_000 };
+        let activity =
+            run_records(&mut member, create_datagrams((80, 200_000), Some(7777), rate, &mut rng))
+                .activity;
+        if index >= 2 {
+            let vectors = Vec::from_iter(activity.flood_rates.keys());
+            assert_eq!(vectors, [&Vector::UdpReflection], "index={index}");
+            assert!(activity.spoofed_floods.is_empty(), "index={index}");
+        }
+    }
+}
+
+#[test]
+fn records_of_ordinary_long_flows_do_not_prolong_or_repeat_a_flood() {
+    for (timeout_epochs, packets_per_second) in [(6, 500), (12, 500), (15, 20_000), (6, 200_000)] {
+        let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+        let packets = packets_per_second * u64::from(timeout_epochs) / 100;
+        let tunnel = FlowRecord {
+            duration_millis: Some(10_000 * timeout_epochs),
+            ..create_udp(
+                [45, 201, 0, 9].into(),
+                [198, 18, 1, 8].into(),
+                (51_820, 51_820),
+                packets,
+                400,
+            )
+        };
+        for index in 0..100 {
+            let rate = if (72..74).contains(&index) { 400_000 } else { 0 };
+            let mut records = create_datagrams((48, 1 << 20), None, rate, &mut rng);
+            records.extend((index % timeout_epochs == 0).then_some(tunnel));
+            let has_alert = !run_records(&mut member, records).activity.flood_rates.is_empty();
+            let is_expected = (72..73 + WINDOW_EPOCHS).contains(&index);
+            assert_eq!(has_alert, is_expected, "timeout_epochs={timeout_epochs} index={index}");
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Gap {
+    /// The gateway is down for this many epochs.
+    Restart(u64),
+    /// The records of this many epochs are lost, with or without the member's knowledge.
+    Loss(u64, bool),
+    /// A further exporter adds 300,000 packets a second.
+    NewExporter,
+}
+
+/// Returns an epoch of SYNs to a /16, with four samples from each source.
+fn create_region_traffic(packets_per_second: u64, rng: &mut SeededRng) -> Vec<FlowRecord> {
+    let records = create_spoofed_flood(SPOOFED_SYNS, packets_per_second / 4, 120, rng).into_iter();
+    records.map(|it| FlowRecord { packets: Some(4), bytes: Some(240), ..it }).collect()
+}
+
+/// Returns the epochs with an alert for a region whose ordinary traffic rises by 550 packets a second each second.
+/// `gap` starts in epoch 60, and `get_flood_rate` maps an epoch to the packets a second of a flood.
+fn list_alert_epochs(gap: Option<Gap>, get_flood_rate: impl Fn(u64) -> u64) -> Vec<u64> {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    let has_alert = |&index: &u64| {
+        let mut rate = 100_000 + 5500 * index + get_flood_rate(index);
+        match gap {
+            Some(Gap::Restart(count)) if (60..60 + count).contains(&index) => return false,
+            Some(Gap::Restart(count)) if index == 60 + count => restart_member(&mut member, count),
+            Some(Gap::Loss(count, is_known)) if (60..60 + count).contains(&index) => {
+                is_known.then(|| member.detector.exclude_from_baselines());
+                rate = if is_known { rate * 2 / 3 } else { 0 };
+            }
+            Some(Gap::NewExporter) if index >= 60 => {
+                add_separate_records(&mut member, create_region_traffic(300_000, &mut rng));
+            }
+            _ => {}
+        }
+        let records = create_region_traffic(rate, &mut rng);
+        !run_records(&mut member, records).activity.flood_rates.is_empty()
+    };
+    (0..110).filter(has_alert).collect()
+}
+
+const GAPS: [Gap; 7] = [
+    Gap::Restart(0),
+    Gap::Restart(20),
+    Gap::Loss(1, false),
+    Gap::Loss(7, false),
+    Gap::Loss(1, true),
+    Gap::Loss(12, true),
+    Gap::NewExporter,
+];
+
+#[test]
+fn no_gap_turns_a_daily_rise_into_a_flood() {
+    let find_failure = |gap| Some((gap, *list_alert_epochs(Some(gap), |_| 0).first()?));
+    let failures: Vec<_> = GAPS.into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "the first epochs with a false alert are {failures:?}");
+}
+
+/// Returns whether `epochs` has all of `expected`, and none after the flood window that follows epoch 94.
+fn covers_flood(epochs: &[u64], mut expected: Range<u64>) -> bool {
+    expected.all(|it| epochs.contains(&it))
+        && epochs.iter().all(|it| (40..95 + u64::from(WINDOW_EPOCHS)).contains(it))
+}
+
+#[test]
+fn alert_of_a_region_outlasts_a_gap_and_ends_with_its_flood() {
+    let find_failure = |gap| {
+        let epochs =
+            list_alert_epochs(Some(gap), |index| 500_000 * u64::from((40..95).contains(&index)));
+        (!covers_flood(&epochs, 80..95)).then_some((gap, epochs))
+    };
+    let failures: Vec<_> = GAPS.into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn alert_of_a_region_lasts_while_its_flood_changes_its_rate() {
+    let find_failure = |rates: [u64; 3]| {
+        let get_rate = |index| match index {
+            40..58 => rates[0],
+            58..77 => rates[1],
+            77..95 => rates[2],
+            _ => 0,
+        };
+        let epochs = list_alert_epochs(None, get_rate);
+        (!covers_flood(&epochs, 40..95)).then_some((rates, epochs))
+    };
+    let cases = [
+        [2_000_000, 380_000, 380_000],
+        [400_000, 2_000_000, 400_000],
+        [400_000, 800_000, 1_200_000],
+    ];
+    let failures: Vec<_> = cases.into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "{failures:?}");
+}
