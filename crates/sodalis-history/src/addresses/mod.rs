@@ -22,7 +22,9 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
 pub use self::query::{AddressHistory, DailyReleases, PrefixReleases, RangeReleases, Releases};
-pub(crate) use self::repair::{find_day_start, find_first_replaceable_epoch, truncate_history};
+pub(crate) use self::repair::{
+    find_day_start, find_first_replaceable_epoch, find_release_end, truncate_history,
+};
 pub(crate) use self::segments::{SegmentWriter, StoredEvidence};
 use crate::database::Database;
 use crate::tables::{

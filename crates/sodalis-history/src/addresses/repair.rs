@@ -8,6 +8,7 @@ use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 
 use super::DAY_MILLIS;
+use super::segments::read_newest_rows;
 use crate::tables::{
     ADDRESS_BLOCKS, EPOCHS_KEY, MISSING_EPOCHS_KEY, read_metadata, write_metadata,
 };
@@ -15,6 +16,14 @@ use crate::tables::{
 pub(crate) fn find_day_start(epoch: Epoch, timing: Timing) -> Epoch {
     let day = timing.get_start_millis(epoch) / DAY_MILLIS;
     Epoch((day * DAY_MILLIS).div_ceil(timing.get_epoch_millis()))
+}
+
+/// Returns the epoch after the last release in the segments. They can end later only by results without sources.
+pub(crate) fn find_release_end(snapshot: &ReadTransaction) -> Result<Option<Epoch>> {
+    let blocks = snapshot.open_table(ADDRESS_BLOCKS)?;
+    let Some((key, _)) = blocks.last()? else { return Ok(None) };
+    let rows = read_newest_rows(snapshot, Epoch(key.value().1), usize::MAX)?;
+    Ok(rows.iter().map(|(_, counts)| counts.last_epoch + 1).max())
 }
 
 /// Returns the first epoch from which a ledger with `ledger_epochs` can supply whole segments again.

@@ -14,7 +14,9 @@ use sodalis_protocol::config::Timing;
 
 pub(crate) use self::pages::FixedWidths;
 use self::pages::{DamagedFile, TableDirectory};
-use crate::addresses::{find_day_start, find_first_replaceable_epoch, truncate_history};
+use crate::addresses::{
+    find_day_start, find_first_replaceable_epoch, find_release_end, truncate_history,
+};
 use crate::database::{COMMIT_COUNT_KEY, PATH};
 use crate::events::rebuild_event_log;
 use crate::tables::{
@@ -147,8 +149,12 @@ fn repair_tables(
     let decode_gap = |gap: Gap<Vec<u8>>| gap.map(|key| Some(TrendKey::from_bytes(&key?)));
     let trend_gaps = Vec::from_iter(trends.into_iter().map(decode_gap));
     let has_metadata = metadata.is_empty();
+    // Without the last segment, the stored rows may include any epoch that the ledger has.
+    let has_last_segment = addresses.last().is_none_or(|[_, next_key]| next_key.is_some());
+    let release_end = find_release_end(&database.begin_read()?)?.filter(|_| has_last_segment);
+    let stored_end = release_end.map_or(ledger_epochs.end, |end| end.max(ledger_epochs.start));
     let replaceable_epochs =
-        find_first_replaceable_epoch(&transaction, &ledger_epochs)?..ledger_epochs.end;
+        find_first_replaceable_epoch(&transaction, &(ledger_epochs.start..stored_end))?..stored_end;
     let trend_epoch = repair_totals(
         &transaction,
         &trend_gaps,

@@ -228,3 +228,36 @@ fn measure_trends_of_13_months() {
     store.trends.read_ranking(Dimension::Port, times, RankingOrder::Increase, 20, now).unwrap();
     println!("ranking: {:?}", start.elapsed());
 }
+
+#[test]
+fn lost_metadata_neither_omits_nor_repeats_a_result_in_an_hour_that_the_ledger_has_in_part() {
+    let directory = TempDir::new().unwrap();
+    let add_epochs = |store: &Store, offsets: std::ops::Range<u64>| {
+        for offset in offsets {
+            // The segment ends with two results without sources.
+            let sources =
+                create_sources(u64::from(!(8..10).contains(&offset)), Attributes::default());
+            add_epoch(store, FIRST_EPOCH + offset, &sources, &Activity::default());
+        }
+    };
+    let store = open_store(&directory);
+    add_epochs(&store, 0..10);
+    store.save_history(0).unwrap();
+    add_epochs(&store, 10..20);
+    drop(store);
+    let path = directory.path().join(Store::FILE_NAME);
+    let (mut file, key) = (std::fs::read(&path).unwrap(), b"end of trends");
+    while let Some(offset) = file.windows(key.len()).position(|it| it == key) {
+        file[offset] ^= 1;
+    }
+    std::fs::write(path, file).unwrap();
+
+    let disk = Arc::new(SystemDisk::open_directory(directory.path()).unwrap());
+    let store = Store::new(disk, Timing::default(), Duration::from_secs(7 * 86_400));
+    store.follow_ledger(|| Epoch(FIRST_EPOCH + 5)..Epoch(FIRST_EPOCH + 20));
+    store.load_position().unwrap();
+    add_epochs(&store, 5..20);
+    let (start, end) = (get_time(FIRST_EPOCH), get_time(FIRST_EPOCH + EPOCHS_PER_HOUR));
+    let series = store.trends.read_series(Subject::ALL_SOURCES, start..end, Some(Step::Hour), end);
+    assert_eq!(series.unwrap().points[0].published_epochs, 20);
+}

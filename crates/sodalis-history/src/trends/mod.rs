@@ -28,7 +28,7 @@ pub use self::query::{Point, Ranking, RankingOrder, RankingRow, Series};
 pub(crate) use self::repair::repair_totals;
 pub use self::subject::{Dimension, Subject, Totals};
 use crate::database::Database;
-use crate::tables::{AS_NAMES, METADATA, TREND_BLOCKS, write_metadata};
+use crate::tables::{AS_NAMES, METADATA, TREND_BLOCKS, read_metadata, write_metadata};
 use crate::{EpochFindings, EpochUpdate, merge_sorted};
 
 /// Any 13 months have at most 397 days.
@@ -36,6 +36,8 @@ const RETAINED_DAY_COUNT: u32 = 400;
 const HOUR_SECONDS: i64 = 3600;
 /// The first epoch that the stored totals lack.
 const END_EPOCH_KEY: &str = "end of trends";
+/// While it equals that end, the totals may already include the results without sources that follow it.
+const UNCERTAIN_END_KEY: &str = "uncertain end of trends";
 
 pub struct Trends {
     database: Arc<Database>,
@@ -43,6 +45,8 @@ pub struct Trends {
     pending: Mutex<Arc<PendingTotals>>,
     /// The end of the stored totals when the address history was loaded, which may end earlier.
     loaded_end_epoch: Mutex<Epoch>,
+    /// Set until the first result with sources after an [`UNCERTAIN_END_KEY`].
+    skips_empty_results: Mutex<bool>,
 }
 
 /// The epochs that the file lacks.
@@ -56,14 +60,18 @@ struct PendingTotals {
 
 impl Trends {
     pub(crate) fn new(database: Arc<Database>, timing: Timing) -> Self {
-        Self { database, timing, pending: Mutex::default(), loaded_end_epoch: Mutex::default() }
+        let (pending, loaded_end_epoch, skips_empty_results) = Default::default();
+        Self { database, timing, pending, loaded_end_epoch, skips_empty_results }
     }
 
     /// Discards the pending totals, and continues after the stored ones.
     pub(crate) fn load_end_epoch(&self) -> Result<()> {
         self.discard_pending_totals();
-        *self.loaded_end_epoch.lock() =
-            self.database.read_snapshot(|it| read_end_epoch(&it.open_table(METADATA)?))?;
+        let (end_epoch, uncertain_end) = self.database.read_snapshot(|it| {
+            Ok((read_end_epoch(&it.open_table(METADATA)?)?, read_metadata(it, UNCERTAIN_END_KEY)?))
+        })?;
+        *self.loaded_end_epoch.lock() = end_epoch;
+        *self.skips_empty_results.lock() = Some(end_epoch) == uncertain_end;
         Ok(())
     }
 
@@ -77,6 +85,11 @@ impl Trends {
             return;
         };
         if update.epoch < *self.loaded_end_epoch.lock() {
+            return;
+        }
+        let mut is_skipped = self.skips_empty_results.lock();
+        *is_skipped &= sources.is_empty();
+        if *is_skipped {
             return;
         }
         let (rows, as_names) = count_findings(sources, activity, enrichment);

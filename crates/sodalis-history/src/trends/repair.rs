@@ -11,7 +11,7 @@ use sodalis_protocol::config::Timing;
 
 use super::blocks::BlockReader;
 use super::merge::{list_keys, sum_hours};
-use super::{END_EPOCH_KEY, HOUR_SECONDS, Step, read_end_epoch};
+use super::{END_EPOCH_KEY, HOUR_SECONDS, Step, UNCERTAIN_END_KEY, read_end_epoch};
 use crate::salvage::Gap;
 use crate::tables::{METADATA, TREND_BLOCKS, TrendKey, write_metadata};
 
@@ -51,7 +51,7 @@ pub(crate) fn repair_totals(
         timing.get_start_millis(end_epoch).saturating_sub(retention.as_millis() as u64);
     let replaceable_hour = timing.get_start_millis(replaceable_epochs.start).div_ceil(HOUR_MILLIS);
     let retained_hour = (retention_start / HOUR_MILLIS).max(replaceable_hour) as u32;
-    // If the last hour stays and its end is unknown, it may include any epoch that the ledger has.
+    let keeps_open_hour = !is_end_known && find_first_epoch(retained_hour, timing) > end_epoch;
     let end_epoch = if is_end_known { end_epoch } else { end_epoch.max(replaceable_epochs.end) };
     let retained_gaps = lost_hours.iter().filter(|hours| *hours.end() >= retained_hour);
     let end_hour = retained_gaps.map(|hours| retained_hour.max(*hours.start())).min();
@@ -60,6 +60,9 @@ pub(crate) fn repair_totals(
         blocks.retain_in((HOUR_STEP, hour, 0)..(DAY_STEP, 0, 0), |_, _| false)?;
         blocks.retain_in((DAY_STEP, hour / 24, 0).., |_, _| false)?;
         write_metadata(transaction, END_EPOCH_KEY, &epoch)?;
+        if keeps_open_hour {
+            write_metadata(transaction, UNCERTAIN_END_KEY, &epoch)?;
+        }
     }
     let mut lost_days = BTreeSet::new();
     for block in blocks.iter()? {
