@@ -517,3 +517,19 @@ export async function showStoppedRecords({ page, waitForText, signIn }) {
   assert.equal(await page.locator("#changes .good").count(), 0);
   await waitForText("#timeline", "to 08:00:20 UTC, when the flow records stopped");
 }
+
+/**
+ * Each flood has 2 Mpps and 7.5 Gbit/s, and at most three run at once. The packet rates have noise.
+ * @param {Context} context
+ */
+export async function showSentFloods({ waitForText, signIn }) {
+  await signIn();
+  const rates = String.raw`(1\.9\d?|2(\.0\d|\.1)?) Mpps\s*7\.[45]\d? Gbit/s`;
+  for (const [index, time] of ["08:00:40", "08:01:10", "08:01:20", "08:01:10"].entries()) {
+    const destination = `198\\.18\\.${index + 1}\\.0/24`;
+    await waitForText("#floods", new RegExp(`${destination}\\s*ntp\\s*${rates}\\s*${time} UTC`));
+  }
+  await waitForText("#situation", /(5\.[7-9]\d?|6(\.[0-3]\d?)?) Mpps and 22\.\d Gbit\/s in all/);
+  await waitForText("#situation", "First seen 08:00:40 UTC, last seen 08:01:40 UTC");
+  await waitForText("#timeline", /This member: ntp, from 08:00:40 UTC until now/);
+}

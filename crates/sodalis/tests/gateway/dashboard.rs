@@ -8,7 +8,7 @@ use sodalis_generator::FlowRecord;
 use sodalis_sketch::{Activity, Findings, Flood, Role, Vector};
 
 use crate::blocklist::wait_for_value;
-use crate::flood_accuracy::{create_ordinary_record, run_interrupted_flood};
+use crate::flood_accuracy::{create_ordinary_record, run_interrupted_flood, run_mixed_floods};
 use crate::missed_changes::miss_flood;
 use crate::own_floods::{create_shared_flood, run_until_flooded, wait_for_flood_events};
 use crate::own_sources::create_own_scanners;
@@ -326,4 +326,9 @@ fn changes_during_a_stop_have_their_own_times() {
 #[test]
 fn flood_whose_records_stop_is_not_shown_as_ended() {
     run_scenario("showStoppedRecords", "", |gateway| run_interrupted_flood(gateway, |_| false));
+}
+
+#[test]
+fn rates_and_times_of_floods_are_those_that_were_sent() {
+    run_with_restart("showSentFloods", "", run_mixed_floods);
 }

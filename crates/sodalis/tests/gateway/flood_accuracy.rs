@@ -191,6 +191,30 @@ fn check_outputs(floods: &[SentFlood], concurrent_count: u64, restart_index: Opt
         let counts = series["points"].as_array()?.iter().map(|it| it["epochs"].as_u64().unwrap());
         (counts.sum::<u64>() == vote_count).then_some(())
     });
+    let series = gateway.fetch_json("/v1/trends?vector=ntp&since=1h");
+    let points = series["points"].as_array().unwrap().iter();
+    let peak = points.map(|point| point["peak_packets_per_second"].as_u64().unwrap()).max();
+    // A result has the rate as a power of ten.
+    assert_eq!(peak, vote_rates.into_iter().max().map(|rate| 10u64.pow(rate.ilog10())));
+}
+
+/// From 08:00:40 to 08:01:40, one flood spans a restart, one moves, and one arrives in a single export.
+pub fn run_mixed_floods(mut gateway: TestGateway) -> TestGateway {
+    let floods = [
+        SentFlood::new([1, 1], 0..6),
+        SentFlood::new([2, 1], 3..4),
+        SentFlood::new([3, 1], 4..5),
+        SentFlood { is_single_export: true, ..SentFlood::new([4, 1], 3..6) },
+    ];
+    (0..FIRST_FLOOD_INDEX).for_each(|_| _ = run_epoch(&gateway, &[], 0));
+    for index in 0..6 {
+        if index == 3 {
+            wait_for_flood_events(&gateway, 1);
+            gateway = gateway.restart_gateway("");
+        }
+        run_epoch(&gateway, &floods, index);
+    }
+    gateway
 }
 
 #[test]

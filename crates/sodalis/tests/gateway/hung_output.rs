@@ -70,6 +70,13 @@ fn output_whose_disk_hangs_is_reported_and_stops_no_other() {
 }
 
 #[test]
+#[should_panic(expected = "the expired route stays")]
+fn route_expires_while_the_disk_of_its_output_hangs() {
+    let routes = inspect_hung_output(|_, loaded| std::fs::read_to_string(loaded).unwrap());
+    assert!(!routes.contains("11.0.0.1"), "the expired route stays");
+}
+
+#[test]
 fn list_and_bans_follow_the_results_while_their_writes_hang() {
     let gateway = TestGateway::start_gateway("blocklist.enforce = true");
     let fifos = ["data/allowlist-v1.json.tmp"].map(|name| gateway.get_path(name));
