@@ -611,6 +611,11 @@ async fn start_tasks(
         Arc::new(intake.clone()),
     )
     .unwrap();
+    if groups != Groups::Silent {
+        // A listener that starts after the test has moved the clock would report lost epochs.
+        intake.expect_listeners(collector.get_addresses());
+        wait_until("the collector counts", || intake.are_listeners_counting().then_some(()));
+    }
     let views =
         MaterializedViews::open_for_gateway(gateway.clone(), intake.clone(), config, &mut registry)
             .await
