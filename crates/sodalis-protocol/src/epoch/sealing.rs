@@ -34,6 +34,8 @@ const ALLOWANCE_FACTOR: u64 = 2;
 /// certificate of an upload that it has accepted. If another group fails, or withholds its acceptance,
 /// the gateway must first upload to the spare.
 const CERTIFICATE_TIMEOUT_MILLIS: u64 = 2_000;
+/// For this long after a leader has caught up with the time, its nodes may still discard abstentions.
+const NODE_CATCH_UP_MILLIS: u64 = 1_000;
 
 /// A member's statement that it will not submit for `epoch`. It never removes a submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,8 +240,12 @@ impl Planner<'_> {
         let (close_millis, catch_up_millis) =
             (timing.get_close_millis(epoch), self.update_catch_up_millis());
         let has_abstention = !open.participation.abstained.is_empty();
-        let delay_millis = if has_abstention { timing.max_seal_deadline_ms } else { 0 };
-        close_millis < catch_up_millis.saturating_add(delay_millis)
+        let delay_millis = match has_abstention {
+            true => timing.max_seal_deadline_ms,
+            false => NODE_CATCH_UP_MILLIS + self.overload_allowance_millis,
+        };
+        catch_up_millis > 0
+            && close_millis < catch_up_millis.saturating_add(delay_millis)
             && !self.has_all_other_seals(epoch)
     }
 

@@ -133,6 +133,20 @@ fn straggler_is_awaited_after_an_outage() {
     }
 }
 
+/// Nodes that have yet to catch up discard the abstentions of the gateways that are still behind.
+#[test]
+fn epoch_that_closes_just_after_a_catch_up_is_not_sealed_without_a_member() {
+    let mut group = Group::with_first_seal(0..MEMBER_COUNT);
+    start_epoch(&mut group, SECOND, 0..19);
+    let close_millis = group.consortium.get_close_millis(SECOND);
+    for (lead_millis, expected) in [(100, false), (2_000, true)] {
+        let planner = group.create_planner(close_millis + 12_000, 60_000);
+        let plan = Planner { catch_up_millis: close_millis - lead_millis, ..planner }.create_plan();
+        let is_sealed = plan.records.iter().any(|it| matches!(it, Record::Seal(_)));
+        assert_eq!(is_sealed, expected, "lead_millis={lead_millis}");
+    }
+}
+
 #[test]
 fn member_that_returns_from_an_outage_is_awaited_at_once() {
     let mut group = Group::with_first_seal(0..MEMBER_COUNT);
