@@ -190,7 +190,8 @@ impl Gateway {
             biased;
             never = self.clone().submit_epochs(source.clone()) => never,
             never = self.ledger.follow_peers_for_member(Some(self.member.clone()), self.client.clone(), self.peers.subscribe()) => never,
-            never = self.observe_results(&*source) => never,
+            never = self.report_outcomes(&*source) => never,
+            never = self.observe_results() => never,
             never = self.report_approvals() => never,
             (never, ..) = select_all(polls) => never,
             never = self.ledger.enforce_retention(self.retention) => never,

@@ -97,8 +97,19 @@ impl EntryCursor {
 }
 
 impl Gateway {
+    /// Gives `source` each new outcome. It waits for no findings, because the submissions do not either.
+    pub(super) async fn report_outcomes(&self, source: &dyn ReportSource) -> Infallible {
+        let mut cursor = EntryCursor::new(&self.ledger, self.ledger.get_head().next_epoch);
+        loop {
+            let entry = cursor.wait_for_next().await;
+            let is_disclosed = (self.get_consortium().get_configuration(entry.epoch))
+                .may_disclose_result(entry.outcome.get_status());
+            source.record_outcome(entry.epoch, is_disclosed);
+        }
+    }
+
     /// Records the latency and status of every new result, whether or not a client reads it.
-    pub(super) async fn observe_results(&self, source: &dyn ReportSource) -> Infallible {
+    pub(super) async fn observe_results(&self) -> Infallible {
         let mut cursor = EntryCursor::new(&self.ledger, self.ledger.get_head().next_epoch);
         loop {
             if let Some(newest) = self.ledger.get_head().next_epoch.get_previous() {
@@ -109,9 +120,6 @@ impl Gateway {
             let entry = cursor.wait_for_next().await;
             self.metrics.count_result(entry.outcome.get_status());
             self.adapt_late_slot(&entry);
-            let is_disclosed = (self.get_consortium().get_configuration(entry.epoch))
-                .may_disclose_result(entry.outcome.get_status());
-            source.record_outcome(entry.epoch, is_disclosed);
             if let Err(error) = self.load_summary(&entry).await {
                 tracing::warn!("{error}");
             }

@@ -114,6 +114,8 @@ pub struct State {
     /// Each with its arrival, in milliseconds after the close.
     pub abstentions: Vec<(Epoch, u64)>,
     pub ledgers: Vec<Ledger>,
+    /// The epochs whose outcomes the gateway has given its detector.
+    pub outcome_epochs: Vec<Epoch>,
     gateway: Option<Arc<Gateway>>,
 }
 
@@ -171,6 +173,10 @@ impl ReportSource for Fixture {
             report.add_host([12, high, low, 1].into(), 5, Attributes::default());
         }
         ClosedEpoch { losses: self.state.lock().losses.clone(), ..report.into() }
+    }
+
+    fn record_outcome(&self, epoch: Epoch, _: bool) {
+        self.state.lock().outcome_epochs.push(epoch);
     }
 }
 

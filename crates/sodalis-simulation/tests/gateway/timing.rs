@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_gateway::AbstentionCause;
-use sodalis_protocol::Triple;
+use sodalis_protocol::ledger::Outcome;
+use sodalis_protocol::{Digest, Triple};
 use sodalis_simulation::world::{World, run_simulation};
 use sodalis_submitter::SubmissionState;
 
@@ -268,4 +269,26 @@ fn gateway_that_restarts_with_a_wrong_clock_and_reaches_the_groups_late_still_de
             assert_eq!(state, SubmissionState::Acknowledged, "offset_millis={offset_millis}");
         });
     }
+}
+
+/// The detector must know an outcome before the epoch that repeats its votes for slow scanners.
+#[test]
+fn missing_findings_delay_no_outcome_for_the_detector() {
+    run_simulation(0, async |world| {
+        let fixture = Fixture::start_servers(&world, |_| {});
+        for epoch in (0..3).map(|index| FIRST_EPOCH + index) {
+            fixture.sleep_until(epoch, 2000).await;
+            let ledgers = fixture.state.lock().ledgers.clone();
+            let mut manifest = fixture.keys.create_manifest(epoch);
+            Arc::make_mut(&mut manifest).contributors.pop_first();
+            let outcome = Outcome::Published { manifest, body_hash: Digest([1; 32]) };
+            let entry = fixture.keys.create_entry(ledgers[0].get_head(), outcome);
+            for ledger in ledgers {
+                ledger.append_entries(vec![entry.clone()]).await.unwrap();
+            }
+            fixture.sleep_until(epoch, 9000).await;
+            assert_eq!(fixture.get_gateway().get_ledger().get_head().next_epoch, epoch + 1);
+            assert_eq!(fixture.state.lock().outcome_epochs.last(), Some(&epoch));
+        }
+    });
 }
