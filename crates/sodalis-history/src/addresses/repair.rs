@@ -18,12 +18,12 @@ pub(crate) fn find_day_start(epoch: Epoch, timing: Timing) -> Epoch {
     Epoch((day * DAY_MILLIS).div_ceil(timing.get_epoch_millis()))
 }
 
-/// Returns the epoch after the last release in the segments. They can end later only by results without sources.
-pub(crate) fn find_release_end(snapshot: &ReadTransaction) -> Result<Option<Epoch>> {
+/// Returns the epoch after the last release in the segments, or 0 without any. They can end later only by results without sources.
+pub(crate) fn find_release_end(snapshot: &ReadTransaction) -> Result<Epoch> {
     let blocks = snapshot.open_table(ADDRESS_BLOCKS)?;
-    let Some((key, _)) = blocks.last()? else { return Ok(None) };
+    let Some((key, _)) = blocks.last()? else { return Ok(Epoch(0)) };
     let rows = read_newest_rows(snapshot, Epoch(key.value().1), usize::MAX)?;
-    Ok(rows.iter().map(|(_, counts)| counts.last_epoch + 1).max())
+    Ok(rows.iter().map(|(_, counts)| counts.last_epoch + 1).max().unwrap_or_default())
 }
 
 /// Returns the first epoch from which a ledger with `ledger_epochs` can supply whole segments again.

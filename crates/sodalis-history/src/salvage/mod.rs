@@ -151,8 +151,10 @@ fn repair_tables(
     let has_metadata = metadata.is_empty();
     // Without the last segment, the stored rows may include any epoch that the ledger has.
     let has_last_segment = addresses.last().is_none_or(|[_, next_key]| next_key.is_some());
-    let release_end = find_release_end(&database.begin_read()?)?.filter(|_| has_last_segment);
-    let stored_end = release_end.map_or(ledger_epochs.end, |end| end.max(ledger_epochs.start));
+    let stored_end = match has_last_segment {
+        true => find_release_end(&database.begin_read()?)?.max(ledger_epochs.start),
+        false => ledger_epochs.end,
+    };
     let replaceable_epochs =
         find_first_replaceable_epoch(&transaction, &(ledger_epochs.start..stored_end))?..stored_end;
     let trend_epoch = repair_totals(

@@ -229,8 +229,8 @@ fn measure_trends_of_13_months() {
     println!("ranking: {:?}", start.elapsed());
 }
 
-#[test]
-fn lost_metadata_neither_omits_nor_repeats_a_result_in_an_hour_that_the_ledger_has_in_part() {
+/// Returns the results in the trends of a store that has saved `saved_count` of 20, and then lost its metadata.
+fn count_salvaged_epochs(saved_count: u64, first_ledger_offset: u64) -> u64 {
     let directory = TempDir::new().unwrap();
     let add_epochs = |store: &Store, offsets: std::ops::Range<u64>| {
         for offset in offsets {
@@ -241,12 +241,12 @@ fn lost_metadata_neither_omits_nor_repeats_a_result_in_an_hour_that_the_ledger_h
         }
     };
     let store = open_store(&directory);
-    add_epochs(&store, 0..10);
+    add_epochs(&store, 0..saved_count);
     store.save_history(0).unwrap();
-    add_epochs(&store, 10..20);
+    add_epochs(&store, saved_count..20);
     drop(store);
     let path = directory.path().join(Store::FILE_NAME);
-    let (mut file, key) = (std::fs::read(&path).unwrap(), b"end of trends");
+    let (mut file, key) = (std::fs::read(&path).unwrap(), b"format");
     while let Some(offset) = file.windows(key.len()).position(|it| it == key) {
         file[offset] ^= 1;
     }
@@ -254,10 +254,17 @@ fn lost_metadata_neither_omits_nor_repeats_a_result_in_an_hour_that_the_ledger_h
 
     let disk = Arc::new(SystemDisk::open_directory(directory.path()).unwrap());
     let store = Store::new(disk, Timing::default(), Duration::from_secs(7 * 86_400));
-    store.follow_ledger(|| Epoch(FIRST_EPOCH + 5)..Epoch(FIRST_EPOCH + 20));
+    store.follow_ledger(move || Epoch(FIRST_EPOCH + first_ledger_offset)..Epoch(FIRST_EPOCH + 20));
     store.load_position().unwrap();
-    add_epochs(&store, 5..20);
+    add_epochs(&store, first_ledger_offset..20);
     let (start, end) = (get_time(FIRST_EPOCH), get_time(FIRST_EPOCH + EPOCHS_PER_HOUR));
     let series = store.trends.read_series(Subject::ALL_SOURCES, start..end, Some(Step::Hour), end);
-    assert_eq!(series.unwrap().points[0].published_epochs, 20);
+    assert!(directory.path().join("events-v1.redb.corrupt").exists());
+    series.unwrap().points[0].published_epochs
+}
+
+#[test]
+fn lost_metadata_neither_omits_nor_repeats_a_result_in_an_hour_that_the_ledger_has_in_part() {
+    assert_eq!(count_salvaged_epochs(10, 5), 20);
+    assert_eq!(count_salvaged_epochs(0, 8), 12);
 }

@@ -51,7 +51,8 @@ pub(crate) fn repair_totals(
         timing.get_start_millis(end_epoch).saturating_sub(retention.as_millis() as u64);
     let replaceable_hour = timing.get_start_millis(replaceable_epochs.start).div_ceil(HOUR_MILLIS);
     let retained_hour = (retention_start / HOUR_MILLIS).max(replaceable_hour) as u32;
-    let keeps_open_hour = !is_end_known && find_first_epoch(retained_hour, timing) > end_epoch;
+    let keeps_open_hour =
+        !is_end_known && (Epoch(1)..find_first_epoch(retained_hour, timing)).contains(&end_epoch);
     let end_epoch = if is_end_known { end_epoch } else { end_epoch.max(replaceable_epochs.end) };
     let retained_gaps = lost_hours.iter().filter(|hours| *hours.end() >= retained_hour);
     let end_hour = retained_gaps.map(|hours| retained_hour.max(*hours.start())).min();
