@@ -423,6 +423,8 @@ fn follow_guide(waits_for_versions: bool) {
     let backup = fs::read_dir(deployment.guide.get_path("m1/backup")).unwrap();
     let mut names: Vec<_> = backup.map(|entry| entry.unwrap().file_name()).collect();
     names.sort();
+    // Only `add_group_too_early` leaves a proposal that the ledger has not recorded.
+    assert_eq!(names.extract_if(.., |name| name == "proposals").count() == 0, waits_for_versions);
     assert_eq!(
         names,
         [
