@@ -73,3 +73,5 @@ An independent model read the later changes. It found the wait of `list_beyond_t
 That expected failure is now one test for each severity, because the second never ran. Each accepts only violations of P8, and that of a two-hundredth tries up to 16 seeds. The extended sweep of outages is five tests with the same 2,000 runs.
 
 When two flood rules were undone, `spoofed_bursts_with_one_record_each_list_no_host` and `flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed` became expected failures, which end at their first failing case. The first now [passes](bugs/equal-bursts-hide-real-bots.md) with all five port counts. The second still fails.
+
+`failed_epoch_may_disclose_its_result_only_among_three_groups` demanded that four groups repeat the slow votes of a failed epoch, which [is a leak](bugs/failed-epoch-discards-slow-turn.md). It had not failed. Its replacement, `failed_epoch_may_disclose_its_result_among_any_number_of_groups`, checks the same six cases, and the lost repetition is an expected failure.

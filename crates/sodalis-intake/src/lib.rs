@@ -50,6 +50,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use collectors::{CollectorStatus, RemovalError};
+pub use unconfirmed_time::MAX_WALL_ERROR_MILLIS;
 
 use self::collector_file::SavedCollectors;
 use self::collectors::CollectorTable;

@@ -14,7 +14,7 @@ use super::merger::Merger;
 /// In an ordinary start, the groups answer within this time.
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger error of the wall clock discards what the detector has learned by it.
-const MAX_WALL_ERROR_MILLIS: u64 = 1000;
+pub const MAX_WALL_ERROR_MILLIS: u64 = 1000;
 
 impl Intake {
     /// Closes the epochs of the wall clock until `synchronization` completes. Call it once, after

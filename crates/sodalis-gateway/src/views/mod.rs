@@ -148,8 +148,7 @@ impl MaterializedViews {
                 never = self.update_store() => never,
                 never = self.report_needed_results() => never,
                 never = self.measure_value() => never,
-                never = self.follow_own_floods() => never,
-                never = self.store_own_floods() => never,
+                never = self.track_own_floods() => never,
                 never = self.run_receivers() => never,
             }
         };

@@ -3,6 +3,8 @@
 //!
 //! The metrics, the status and Alertmanager use the state in memory, so they work with a full disk.
 
+mod clock_step;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -461,6 +463,19 @@ mod tests {
         let (flood, _) = table.ended[0];
         assert_eq!([flood.packets_per_second, flood.peak_packets_per_second], [7, 9]);
         assert_eq!([flood.first_seen, flood.last_seen].map(|it| it.as_second()), [1000, 1040]);
+    }
+
+    #[test]
+    fn flood_continues_at_its_right_time_after_the_clock_is_corrected() {
+        for (wall_epoch, step_millis) in [(160, -600_000), (40, 600_000), (101, -3000)] {
+            let mut table = FloodTable::default();
+            close_epoch(&mut table, wall_epoch, &[5]);
+            table.apply_clock_step(step_millis, Timing::default());
+            close_epoch(&mut table, 101, &[5]);
+            let [flood] = table.list_floods(Epoch(101)).try_into().unwrap();
+            assert_eq!([flood.first_seen, flood.last_seen].map(|it| it.as_second()), [1000, 1020]);
+            assert!(table.ended.is_empty() && !table.is_complete(), "step_millis={step_millis}");
+        }
     }
 
     #[test]
