@@ -71,3 +71,15 @@ With the second one's load and a pause of 16 s, these were the seconds to each r
 | --- | --- |
 | Without the allowance | 8, 8, and then six failures, until the run ended |
 | With it, before Raft's clock followed it | 6, 6, one failure, 13, 6, 5, 3, 4 |
+
+## Later runs
+
+The finder's script ran on a busy machine, with a load average of 90 to 270, and a pause of 16 s. The new code was a development build with [the longer seal](overload-seals-without-members.md).
+
+| Members, busy loops | Release 0.4.0 | New code |
+| --- | --- | --- |
+| 130, none | No result even before the pause | Passes. One epoch of the pause and the first after it fail. |
+| 80, three | Two epochs withheld without any member, then all fail, with 115 elections and 1,487 descriptors | Passes, with 5 elections. Only the first epoch of the pause fails. |
+
+In both runs of the new code, descriptors and memory were within 2% of their earlier values 45 s after the pause. Threads had risen from 15 to at most 30.
+In the simulation, 2,000 members with the minimal layout had a result after 2.0 s. After a pause of all nodes for 16 s, every epoch had all of them, and the second to close afterwards took 2.0 s again. The old rules were not simulated at that size.

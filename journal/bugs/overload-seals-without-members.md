@@ -1,6 +1,6 @@
 # An overloaded group sealed without healthy members
 
-**Fixed, except for a single last member.** Release 0.4.0 has it too.
+**Fixed, except for members that trail far behind the others.** Release 0.4.0 has it too.
 
 - **Found by** the [trace of an overload](overload-outlasts-its-cause.md), the runs [with 400 members](../four-groups-on-machines.md), and simulations of [slow links](../stragglers.md).
 - **Symptom:** epochs were published with 7 of 30 healthy members, or withheld with none, if the nodes' links or cores needed over 10 s for the uploads. A backlog after a pause, or the loss of a primary during long uploads, sufficed.
@@ -13,7 +13,7 @@ A group cannot see why one upload is late. It can see that most are, which no si
 | At `max_seal_deadline_ms` | The group |
 | --- | --- |
 | Most started uploads have no certificate, or the group lacks CPU time and has none at all | Waits, and aborts the next epoch |
-| Most uploads took over `seal_deadline_ms`, and more recent contributors are still uploading than a seal may leave out | Does the same |
+| Most uploads took over `seal_deadline_ms`, and more recent contributors are still uploading than a seal may leave out | Does the same, until no certificate has arrived for as long as most uploads took |
 | Certificates are still arriving | Waits, as it does before that deadline |
 | Anything else | Seals |
 
@@ -32,13 +32,22 @@ These are the contributors of successive epochs in the simulation, with 30 membe
 
 - The next epoch was first aborted only when its predecessor timed out. Its uploads had by then taken half of the links from the predecessor's evaluation, so every epoch failed.
 - The last uploads were first awaited for twice the time of the majority. After a kill, 3 of 12 members still missed that, because the next epoch's uploads paused their arrivals for 7 s. That led to the second row.
-- Rejected on paper: waiting for every member whose header has arrived. Three members with slow links would fail every epoch. The second row counts only recent contributors, and two failed epochs with the same majority end that status.
+- Rejected on paper: waiting for every member whose header has arrived. Three members with slow links would fail every epoch.
 - Rejected on paper: waiting whenever the group lacks CPU time. A partition of three members would then fail epochs on any busy machine.
+
+## Regression: three slow members failed every epoch
+
+An independent model that tested the fix gave five members links that need 4.5 s, and three others much slower ones. The second row then had no limit. It relied on two failed epochs with the same majority to end the wait for those members, but every second epoch was aborted without any.
+The wait now ends with a seal, and the members that it lacks do not count in the next epoch. So they fail at most one. The test is `slow_minority_beside_a_slow_majority_fails_at_most_one_epoch`.
 
 ## What remains
 
-One member must not be able to fail an epoch, and a group cannot tell it from the last healthy member. So the wait for a single member is bounded, by a quarter of the majority's time.
-In 34 simulated runs of 12 members with too slow links, 24 of them with the loss of a primary, one epoch lacked one member.
+A group cannot tell its own full links from its members' slow ones. A minority that needs over twice as long as the majority counts as slow itself. One that needs less, but over 10 s, makes every second epoch fail.
+
+One member must not be able to fail an epoch, and a group cannot tell it from the last healthy member. So the wait for it is bounded. A quarter of the majority's time was tried first, and left out one of 12 members in 2 of 30 simulated losses of a primary, and in most epochs on saturated links.
+It now gets the majority's whole time, if that is over `seal_deadline_ms`. One of 36 such losses still left it out, by 0.1 s. It can fail an epoch in which twice that time and the evaluation exceed 20 s.
+
+Probes that wait behind the uploads on links below about 250 Mbit/s can demote healthy nodes. The moved shards then failed the epoch in 2 of 10 seeds at 70 Mbit/s. That is open.
 
 ## Cost
 
@@ -48,4 +57,4 @@ A group of 0.4.0 still seals at the deadline, but every manifest has the union o
 ## Tests
 
 Four tests of the maximum deadline and the last uploads in `seal_arrivals.rs` of `sodalis-protocol`; in `sodalis-simulation`, `backlog_that_outlasts_the_maximum_seal_deadline_leaves_out_no_member` in `overload.rs`, and these in `slow_uploads.rs`:
-`uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member`, which was an expected failure, `links_that_need_over_an_epoch_for_the_uploads_carry_every_second_epoch` and `loss_of_a_primary_during_long_uploads_leaves_out_no_member`.
+`uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member`, which was an expected failure, the two `links_that_need_over_an_epoch_*` and `loss_of_a_primary_during_long_uploads_leaves_out_no_backlog`.

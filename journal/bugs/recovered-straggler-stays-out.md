@@ -8,3 +8,8 @@
 - **Fix:** a group also waits for stragglers after an outage, and whenever most members need longer than the deadline. A gateway without two receipts continues until the deadline.
 - **Cost:** a member that is really slow then delays those epochs as a stopped one does. Its own record of a final epoch settles up to `seal_deadline_ms` after the close.
 - **Tests:** `straggler_is_awaited_after_an_outage` in `sodalis-protocol`, and `straggler_returns_by_any_upload_that_ends_before_the_seal_deadline` in `sodalis-simulation/tests/slow_uploads.rs`.
+
+## Regression: a slow member failed an epoch of every outage
+
+An independent model that tested the fix kept one member too slow for good. It announced itself in every epoch, so the wait after each outage passed the endorsement deadline.
+A straggler now gets 5 s with a quorum, and none in the last 5 s before that deadline. A recovered one can therefore still lose one epoch of an outage, and the next one restores its wait. The first test has these cases.

@@ -19,11 +19,24 @@ struct Load {
 /// Pauses all nodes once. The epoch before that must be complete, and so must those that close
 /// afterwards.
 fn check_recovery(load: Load, pause: Duration) {
-    check_pause(load, pause, async |cluster, epoch| cluster.check_promises(epoch..epoch + 3).await);
+    check_load(load, async |cluster| {
+        let epoch = cluster.get_current_epoch();
+        cluster.check_promises(epoch..epoch + 1).await;
+        let epoch = pause_all_nodes(cluster, pause).await;
+        cluster.check_promises(epoch..epoch + 3).await;
+    });
 }
 
-/// `check` gets the first epoch that closes after the pause.
-fn check_pause(load: Load, pause: Duration, check: impl AsyncFnOnce(&Cluster, Epoch)) {
+/// Returns the first epoch that closes after the pause.
+async fn pause_all_nodes(cluster: &Cluster, pause: Duration) -> Epoch {
+    cluster.sleep_until_offset(-1_000).await;
+    let nodes = cluster.nodes.iter_values().flatten();
+    join_all(nodes.map(|node| Fault::Pause.inject_into(node, pause))).await;
+    cluster.get_current_epoch()
+}
+
+/// Runs `test` under `load`. Every epoch must have all members or fail.
+fn check_load(load: Load, test: impl AsyncFnOnce(&Cluster)) {
     let report = run_simulation(0, async |world| {
         world.set_groups(GroupSet::FOUR);
         let message_cpu_time = Duration::from_micros(load.message_cpu_micros);
@@ -31,15 +44,10 @@ fn check_pause(load: Load, pause: Duration, check: impl AsyncFnOnce(&Cluster, Ep
         let shape = ClusterShape { member_count: load.member_count, ..ClusterShape::SMALLEST };
         let cluster = Cluster::start_machines(&world, shape);
         cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
-        let nodes = Vec::from_iter(cluster.nodes.iter_values().flatten());
-        for node in &nodes {
+        for node in cluster.nodes.iter_values().flatten() {
             node.conditions.send_modify(|it| it.cpu_competitor_count = load.competitor_count);
         }
-        let epoch = cluster.get_current_epoch();
-        cluster.check_promises(epoch..epoch + 1).await;
-        cluster.sleep_until_offset(-1_000).await;
-        join_all(nodes.iter().map(|node| Fault::Pause.inject_into(node, pause))).await;
-        check(&cluster, cluster.get_current_epoch()).await;
+        test(&cluster).await;
         cluster.check_no_member_is_omitted();
     });
     assert_eq!(report.violations, [""; 0]);
@@ -64,7 +72,9 @@ fn overload_of_many_members_ends_after_a_pause_of_any_length() {
 #[test]
 fn backlog_that_outlasts_the_maximum_seal_deadline_leaves_out_no_member() {
     let load = Load { member_count: 12, message_cpu_micros: 700, competitor_count: 7 };
-    check_pause(load, Duration::from_secs(16), async |cluster, epoch| {
+    check_load(load, async |cluster| {
+        cluster.wait_for_result(cluster.get_current_epoch()).await;
+        let epoch = pause_all_nodes(cluster, Duration::from_secs(16)).await;
         cluster.wait_for_result(epoch + 2).await;
     });
 }

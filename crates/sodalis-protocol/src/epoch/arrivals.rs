@@ -49,6 +49,11 @@ impl Arrivals {
         }
     }
 
+    /// Returns when the last uploads have had as long again as most have taken.
+    pub(super) fn get_load_deadline_millis(&self) -> u64 {
+        self.backlog_end_millis.max(self.majority_millis) + self.majority_millis
+    }
+
     pub(super) fn observe_counts(&mut self, counts: ArrivalCounts, elapsed_ms: u64) {
         let previous = self.counts;
         let has_demotion = counts.demoted_node_count > previous.demoted_node_count;

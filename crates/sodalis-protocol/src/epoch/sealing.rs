@@ -302,9 +302,10 @@ impl Planner<'_> {
         arrivals.observe_counts(counts, elapsed_ms);
 
         let is_interrupted = follows_outage || self.follows_short_outage(epoch);
+        let is_loaded = arrivals.majority_millis >= timing.seal_deadline_ms;
         // A straggler can show its recovery only while others get their certificates by the deadline.
         let awaits_stragglers =
-            has_backlog || is_interrupted || arrivals.majority_millis >= timing.seal_deadline_ms;
+            has_backlog || is_interrupted && self.has_time_for_stragglers(epoch) || is_loaded;
         let is_awaited = |name: &&Name| awaits_stragglers || !self.state.is_straggler(epoch, name);
         let awaited = Vec::from_iter(missing.filter(is_awaited));
         let is_overdue = elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage;
@@ -314,13 +315,22 @@ impl Planner<'_> {
         if is_majority_delayed {
             arrivals.majority_millis = elapsed_ms;
         }
-        // Members that recently delivered are not slow themselves, if most others needed long too.
-        let was_counted = |name: &&Name| recent.iter().any(|it| it.uploaded.contains(name));
-        let has_loaded_backlog = arrivals.majority_millis >= timing.seal_deadline_ms
-            && self.count_uploads(epoch, awaited.iter().copied().filter(was_counted))
-                > get_tolerated_count(configuration.members.len());
+        // The last uploads can end together, after a pause that grows with the load. A member that misses
+        // the end of that wait does not count in the next epoch.
+        let reference = recent.iter().rfind(|it| it.uploaded.len() > certified.len() / 2);
+        let was_counted = |name: &&Name| reference.is_none_or(|it| it.uploaded.contains(name));
+        let running_count = match elapsed_ms < arrivals.get_load_deadline_millis() {
+            true => self.count_uploads(epoch, awaited.iter().copied().filter(was_counted)),
+            false => 0,
+        };
+        let has_loaded_backlog =
+            is_loaded && running_count > get_tolerated_count(configuration.members.len());
         arrivals.is_overloaded =
             is_overdue && can_extend && (is_majority_delayed || has_loaded_backlog);
+
+        // Without a load, one member alone cannot prolong the wait.
+        let expects_arrival = running_count > usize::from(!is_loaded)
+            || self.expects_arrival(epoch, open, &awaited, arrivals);
 
         // The previous seal decides who is expected. A fenced group makes none.
         let has_ended = |epoch: &Epoch| self.state.is_sealed(*epoch) || self.is_fenced(*epoch);
@@ -334,8 +344,8 @@ impl Planner<'_> {
             return false;
         }
         if is_overdue {
-            let is_arriving = elapsed_ms < MAX_BACKLOG_FACTOR * arrivals.backlog_end_millis
-                && self.expects_arrival(epoch, open, &awaited, arrivals);
+            let is_arriving =
+                elapsed_ms < MAX_BACKLOG_FACTOR * arrivals.backlog_end_millis && expects_arrival;
             return !(arrivals.is_overloaded || can_extend && is_arriving);
         }
         if has_backlog || is_interrupted && !awaited.is_empty() {
@@ -350,7 +360,18 @@ impl Planner<'_> {
         }
         elapsed_ms >= self.get_seal_deadline_millis(epoch)
             && self.leadership_millis >= timing.seal_deadline_ms / NEW_LEADER_DELAY_DIVISOR
-            && !self.expects_arrival(epoch, open, &awaited, arrivals)
+            && !expects_arrival
+    }
+
+    /// After an outage, a straggler gets half of the other members' time, and leaves as much for the
+    /// evaluation. It announces itself in every epoch, so it would otherwise fail an epoch of every outage.
+    fn has_time_for_stragglers(&self, epoch: Epoch) -> bool {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        let (elapsed_ms, wait_ms) =
+            (self.get_millis_since_close(epoch), timing.max_seal_deadline_ms / 2);
+        (self.compute_acceptance_millis(epoch, elapsed_ms) < wait_ms
+            || self.follows_short_outage(epoch))
+            && elapsed_ms + wait_ms < timing.vote_deadline_ms
     }
 
     fn get_seal_deadline_millis(&self, epoch: Epoch) -> u64 {
@@ -397,11 +418,6 @@ impl Planner<'_> {
         let deadline_ms = self.get_seal_deadline_millis(epoch);
         let awaits_spare = !self.needs_all_groups(epoch)
             && elapsed_ms < deadline_ms.max(backlog_end_millis) + CERTIFICATE_TIMEOUT_MILLIS;
-        // The last uploads can end together, after a pause that grows with the load. One member cannot use it.
-        let are_uploads_running = self.count_uploads(epoch, awaited.iter().copied()) > 1
-            && elapsed_ms < backlog_end_millis.max(majority_millis) + majority_millis;
-        let is_next =
-            |name: &&Name| is_arriving || awaits_spare && open.accepted.contains_key(name);
-        are_uploads_running || awaited.iter().any(is_next)
+        awaited.iter().any(|name| is_arriving || awaits_spare && open.accepted.contains_key(name))
     }
 }

@@ -159,11 +159,12 @@ fn uploads_that_all_end_after_the_maximum_deadline_are_awaited() {
 }
 
 #[test]
-fn last_uploads_are_awaited_as_long_again_as_most_have_taken_unless_only_one_is_missing() {
+fn last_uploads_are_awaited_as_long_again_as_most_have_taken() {
     for (late_count, end_ms, expected) in [
         (2, 11_000, (11_000, MEMBER_COUNT)),
         (2, 19_000, (12_000, MEMBER_COUNT - 2)),
-        (1, 11_000, (7_510, MEMBER_COUNT - 1)),
+        (1, 11_000, (11_000, MEMBER_COUNT)),
+        (1, 19_000, (12_000, MEMBER_COUNT - 1)),
     ] {
         let bulk = list_certificates(0, MEMBER_COUNT - late_count, 6_010, 0);
         let tail = list_certificates(MEMBER_COUNT - late_count, late_count, end_ms, 0);

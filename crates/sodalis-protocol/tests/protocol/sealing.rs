@@ -118,18 +118,24 @@ fn straggler_is_awaited_after_an_outage() {
     let offsets = [1, 2, 3].map(|index| seal_epoch(&mut group, FIRST + index, 0..19));
     assert_eq!(offsets, [3_000, 3_000, 0]);
     start_epoch(&mut group, FIRST + 4, 0..19);
-    for (working_millis, steady_millis, expected) in
-        [(1_000, 1_000, false), (u64::MAX, 1_000, false), (u64::MAX, u64::MAX, true)]
-    {
+    for (offset_ms, working_millis, steady_millis, expected) in [
+        (5_000, 1_000, 1_000, false),
+        (5_000, u64::MAX, 1_000, false),
+        (5_000, u64::MAX, u64::MAX, true),
+        (14_000, 4_000, 4_000, false),
+        // It must not fail the epoch.
+        (14_000, 5_000, 5_000, true),
+        (15_000, 1_000, 1_000, true),
+    ] {
         let duration =
             ContactDuration { reporting_millis: working_millis, working_millis, steady_millis };
         let planner = Planner {
             contact_durations: PerGroup::from_fn(GroupSet::FOUR, |_| duration),
-            ..group.create_planner(group.consortium.get_close_millis(FIRST + 4) + 5_000, 60_000)
+            ..group.create_planner(group.consortium.get_close_millis(FIRST + 4) + offset_ms, 60_000)
         };
-        let is_sealed =
-            planner.create_plan().records.iter().any(|it| matches!(it, Record::Seal(_)));
-        assert_eq!(is_sealed, expected, "{duration:?}");
+        let is_seal = |it: &Record| matches!(it, Record::Seal(seal) if seal.epoch == FIRST + 4);
+        let is_sealed = planner.create_plan().records.iter().any(is_seal);
+        assert_eq!(is_sealed, expected, "offset_ms={offset_ms}, {duration:?}");
     }
 }
 

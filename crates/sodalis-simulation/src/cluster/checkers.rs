@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sodalis_protocol::agreement::Instance;
-use sodalis_protocol::ledger::{ChainHead, Status};
+use sodalis_protocol::ledger::{ChainHead, Manifest, Status};
 use sodalis_protocol::submission::Verdict;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Epoch, Gap};
@@ -250,12 +250,9 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
         let Some(manifest) = entry.outcome.get_manifest() else {
             return Err(format!("epoch {epoch} failed: {:?}", entry.get_failure_reason()));
         };
+        check_healthy_members(history, manifest)?;
         for member in history.list_working_members() {
             let is_disrupted = history.disrupted_members.contains(&(epoch, member.clone()));
-            ensure!(
-                is_disrupted || manifest.contributors.contains_key(member),
-                "epoch {epoch} leaves out {member}"
-            );
             // Every gateway starts during the first epoch.
             let may_be_partial = is_disrupted || epoch == TestConsortium::FIRST_EPOCH;
             ensure!(
@@ -263,6 +260,25 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
                 "epoch {epoch} marks {member} as partial"
             );
         }
+    }
+    Ok(())
+}
+
+/// Each epoch fails, or has every healthy member.
+pub fn check_no_omission(history: &History) -> Result<(), String> {
+    let results = history.list_distinct_results().into_iter();
+    let mut manifests = results.filter_map(|delivery| delivery.entry.outcome.get_manifest());
+    manifests.try_for_each(|manifest| check_healthy_members(history, manifest))
+}
+
+fn check_healthy_members(history: &History, manifest: &Manifest) -> Result<(), String> {
+    let epoch = manifest.epoch;
+    for member in history.list_working_members() {
+        let is_disrupted = history.disrupted_members.contains(&(epoch, member.clone()));
+        ensure!(
+            is_disrupted || manifest.contributors.contains_key(member),
+            "epoch {epoch} leaves out {member}"
+        );
     }
     Ok(())
 }

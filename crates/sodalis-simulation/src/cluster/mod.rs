@@ -34,7 +34,9 @@ use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Name, Party, PerGro
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use self::checkers::{SAFETY_CHECKERS, check_completeness, check_latency, check_progress};
+use self::checkers::{
+    SAFETY_CHECKERS, check_completeness, check_latency, check_no_omission, check_progress,
+};
 use self::history::{Delivery, History};
 pub use self::options::{ClusterOptions, ClusterShape, LayoutSize, create_consortium};
 use self::processes::{run_gateway, run_node};
@@ -359,11 +361,7 @@ impl Cluster {
 
     /// Checks that each epoch so far has failed, or has every healthy member.
     pub fn check_no_member_is_omitted(&self) {
-        self.run_checker("completeness", |history, _| {
-            let results = history.list_distinct_results().into_iter().map(|it| &it.entry);
-            (results.filter(|entry| entry.outcome.get_manifest().is_some()))
-                .try_for_each(|entry| check_completeness(history, entry.epoch..entry.epoch + 1))
-        });
+        self.run_checker("completeness", |history, _| check_no_omission(history));
     }
 
     /// Until its acknowledgement, a submission is only in memory and at its gateway. Its loss breaks P1
