@@ -67,8 +67,12 @@ An independent model then read the rows above without a verdict, and every test 
 
 The starvation test's case of a two-hundredth of the cores, which 0.4.0 failed, passed with one build and failed with the next. The system was not fixed further, so that case is an expected failure again. No limit or seed changed.
 
-The two seeded tests in `transition_model.rs` had not failed, and were replaced by ones with the same checks for more consumers, transitions and faults. Their random sequences differ.
+The two seeded tests in `transition_model.rs` had not failed, and were replaced by ones with more consumers, transitions and faults. Their random sequences differ.
+One check is weaker: in a dry run with a full or hung script disk or a partition, nftables may lack the rules that only count, as the product intends.
 The firewall bouncer's set may keep a ban that has timed out by the test's clock, because the kernel's clock does not follow its steps.
+The gateway tests' `run_epoch` now also closes the epochs that it skips, which would otherwise be a suspension, and each test waits for its collector's start.
+A flood that the store ends without having seen its end now has `flows_stopped`, also in `start_of_an_own_flood_survives_compaction_and_a_restore_until_its_end`.
+The test of a rarely reported reflection port runs without baselines, because the steps of its clock prolong their warm-up.
 An independent model read the later changes. It found the wait of `list_beyond_the_netlink_buffer…` as strict. In `voter_replacement.rs`, a wait of the set-up rose from 30 to 60 s, because voters without a log now wait 30 s for others; the assertions are the same.
 That expected failure is now one test for each severity, because the second never ran. Each accepts only violations of P8, and that of a two-hundredth tries up to 16 seeds. The extended sweep of outages is five tests with the same 2,000 runs.
 

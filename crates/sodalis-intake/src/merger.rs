@@ -28,7 +28,7 @@ pub(super) struct Merger {
     /// See [`sodalis_detect::Evidence::interrupted_epoch`].
     interrupted_epoch: Epoch,
     /// Those of the last closed epoch.
-    losses: BTreeSet<Loss>,
+    losses: Option<BTreeSet<Loss>>,
 }
 
 impl Merger {
@@ -59,7 +59,7 @@ impl Merger {
             late_batches: late_batches.clone(),
             feeds: BTreeMap::new(),
             interrupted_epoch: Epoch::default(),
-            losses: BTreeSet::new(),
+            losses: None,
         })
     }
 
@@ -139,10 +139,11 @@ impl Merger {
         // These move records to another epoch.
         losses.retain(|it| !matches!(it.cause, ClockStepped | ClockUncertain | CollectorSuspended));
         losses.retain(|loss| loss.cause.get_gap() == Some(Gap::Epoch));
-        if !losses.is_subset(&self.losses) {
+        // Every start has losses.
+        if self.losses.as_ref().is_some_and(|previous| !losses.is_subset(previous)) {
             self.interrupted_epoch = epoch;
         }
-        self.losses = losses;
+        self.losses = Some(losses);
     }
 
     pub fn prepare_close(&mut self, step: &Preparation) {

@@ -108,6 +108,8 @@ struct OngoingFlood {
     listed_epoch: Epoch,
     /// The last epoch in which its records arrived, and the packets of each exporter in it.
     last_records: (Epoch, Arc<BTreeMap<u64, f32>>),
+    /// Those packets in the epoch of its records before. A stop may have cut the last one short.
+    earlier_feeds: Arc<BTreeMap<u64, f32>>,
     /// The most epochs that its records of one epoch have covered.
     export_epoch_count: u64,
 }
@@ -154,7 +156,7 @@ impl FloodTable {
             self.totals = evidence.flood_totals;
         }
         let carriers = Arc::new(evidence.feeds.clone());
-        let is_interrupted = |it: &OngoingFlood| it.last_records.0 < evidence.interrupted_epoch;
+        let is_interrupted = |it: &OngoingFlood| it.last_records.0 <= evidence.interrupted_epoch;
         for destination in evidence.flooded_destinations.iter().chain(&evidence.lighter_floods) {
             let &FloodedDestination { prefix, vector, packets_per_second, bits_per_second, .. } =
                 destination;
@@ -184,6 +186,7 @@ impl FloodTable {
                 first_epoch: record_epoch,
                 listed_epoch: epoch,
                 last_records: (record_epoch, carriers.clone()),
+                earlier_feeds: Arc::default(),
                 export_epoch_count: 0,
             });
             // The first and the last export of a flow can be shorter than the others.
@@ -191,7 +194,8 @@ impl FloodTable {
             ongoing.export_epoch_count = ongoing.export_epoch_count.max(export_epoch_count);
             (ongoing.flood, ongoing.listed_epoch) = (flood.merge_earlier(&ongoing.flood), epoch);
             if ongoing.last_records.0 != record_epoch {
-                ongoing.last_records = (record_epoch, carriers.clone());
+                let records = (record_epoch, carriers.clone());
+                ongoing.earlier_feeds = std::mem::replace(&mut ongoing.last_records, records).1;
             }
         }
         self.merge_inherited_floods();
@@ -207,10 +211,12 @@ impl FloodTable {
             let (record_epoch, feeds) = &ongoing.last_records;
             // An exporter that flushes once in a window can do so an epoch early.
             let min_epoch = *record_epoch + window_count.saturating_sub(1).max(1);
-            let stopped =
-                feeds.iter().filter(|(feed, _)| !self.has_record_since(**feed, min_epoch));
-            let stopped_rate =
-                stopped.map(|(_, packets)| packets).sum::<f32>() / timing.epoch_seconds as f32;
+            let [last_packets, earlier_packets] = [feeds, &ongoing.earlier_feeds].map(|feeds| {
+                let stopped =
+                    feeds.iter().filter(|(feed, _)| !self.has_record_since(**feed, min_epoch));
+                stopped.map(|(_, packets)| packets).sum::<f32>()
+            });
+            let stopped_rate = last_packets.max(earlier_packets) / timing.epoch_seconds as f32;
             let rate = ongoing.flood.packets_per_second.min(rules.flood_min_packets_per_second);
             // The detector ends a hold early if later records give the traffic another vector.
             let has_stopped =
@@ -249,7 +255,11 @@ impl FloodTable {
                 self.ended.iter_mut().map(|(flood, _)| flood).find(|it| it.get_key() == key);
             match ended.or(self.ongoing.get_mut(&key).map(|ongoing| &mut ongoing.flood)) {
                 None if Some(earlier.last_seen) >= self.inheritance_limit => return true,
-                Some(flood) if is_continuation(earlier, flood, self.max_gap) => {
+                // Release 0.4.0 stores neither that count, nor any `last_seen` but the first.
+                Some(flood)
+                    if self.inherited_export_epoch_count.is_none()
+                        || is_continuation(earlier, flood, self.max_gap) =>
+                {
                     *flood = flood.merge_earlier(earlier);
                 }
                 successor => {
@@ -475,6 +485,47 @@ mod tests {
             let [flood] = table.list_floods(Epoch(101)).try_into().unwrap();
             assert_eq!([flood.first_seen, flood.last_seen].map(|it| it.as_second()), [1000, 1020]);
             assert!(table.ended.is_empty() && !table.is_complete(), "step_millis={step_millis}");
+        }
+    }
+
+    #[test]
+    fn exporter_that_stops_just_after_the_start_of_an_epoch_marks_its_flood() {
+        let mut table = FloodTable::default();
+        for epoch in 100..=108 {
+            let destination = FloodedDestination {
+                prefix: "198.18.0.0/24".parse().unwrap(),
+                vector: Vector::Ntp,
+                packets_per_second: 150_000,
+                bits_per_second: 150_000_000,
+                spoofed: false,
+                last_epoch: Epoch(epoch.min(101)),
+                flow_epochs: [Epoch(100); 2],
+            };
+            let packets = [1_500_000.0, 30_000.0].get(epoch as usize - 100);
+            let evidence = Evidence {
+                flooded_destinations: Vec::from_iter((epoch < 107).then_some(destination)),
+                feeds: packets.map(|&packets| (7, packets)).into_iter().collect(),
+                ..Evidence::default()
+            };
+            table.add_evidence(
+                Epoch(epoch),
+                &evidence,
+                Timing::default(),
+                &DetectionSettings::default(),
+            );
+        }
+        assert_eq!(Vec::from_iter(table.ended.iter().map(|&(_, is_marked)| is_marked)), [true]);
+    }
+
+    #[test]
+    fn flood_that_release_0_4_0_has_stored_continues_whatever_its_last_seen() {
+        for (export_epoch_count, first_second) in [(None, 1000), (Some(1), 1200)] {
+            let [mut earlier, mut table] = [(); 2].map(|()| FloodTable::default());
+            close_epoch(&mut earlier, 100, &[5]);
+            table.inherited = Some(earlier.list_floods(Epoch(100)));
+            table.inherited_export_epoch_count = export_epoch_count;
+            close_epoch(&mut table, 120, &[5]);
+            assert_eq!(table.list_floods(Epoch(120))[0].first_seen.as_second(), first_second);
         }
     }
 

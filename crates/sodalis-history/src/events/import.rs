@@ -98,6 +98,8 @@ impl Tracker {
         self.apply_replayed_changes(changes);
         (self.unstored.has_changed_entries, self.unstored.has_changed_own_sources) = (true, true);
         self.unstored.has_changed_own_floods = true;
+        // Without it, any later flood would continue one of a backup, however old that is.
+        self.progress.export_epoch_count = (!self.own_floods.is_empty()).then_some(1);
     }
 
     fn import_event(&mut self, event: &Event, changes: &mut ReplayedChanges) {

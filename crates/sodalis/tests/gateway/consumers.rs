@@ -16,6 +16,8 @@ use crate::support::*;
 const BLACKHOLE_TABLES: &str = "table sodalis_blackhole4 table sodalis_blackhole6";
 const FLOWSPEC_TABLES: &str = "table sodalis_flow4 table sodalis_flow6";
 const BIRD_INTERRUPTION: &str = "Stopped due to reconfiguration";
+/// It has the start of the names of new snapshots.
+const SERIES_FILE: &str = "series";
 /// They get one file with the consumer's state after each command of nftables, and of BIRD.
 const SNAPSHOT_DIRECTORIES: [&str; 2] = ["rulesets", "tables"];
 
@@ -76,6 +78,7 @@ impl Consumer {
 impl OutputLayout {
     pub fn new(directory: &Path) -> Self {
         SNAPSHOT_DIRECTORIES.iter().for_each(|it| std::fs::create_dir(directory.join(it)).unwrap());
+        std::fs::write(directory.join(SERIES_FILE), "").unwrap();
         Self { directory: directory.into(), script_name: "script".into(), max_script_entries: 100 }
     }
 
@@ -83,7 +86,7 @@ impl OutputLayout {
         let Self { directory, script_name, max_script_entries } = self;
         let format_command = |load: &str, list: &str, snapshots: &str| {
             format!(
-                "['sh', '-c', 'cd {directory:?} && {load} && {list} > new$$ && mv new$$ {snapshots}']"
+                "['sh', '-c', 'cd {directory:?} && id=$(cat {SERIES_FILE}) && {load} && {list} > new$$ && mv new$$ {snapshots}/$id-$$']"
             )
         };
         let load = format!("nft -f scripts/{script_name}");
@@ -261,12 +264,16 @@ impl<'a> Consumers<'a> {
     }
 
     fn list_snapshots(&self, directory_name: &str) -> impl Iterator<Item = PathBuf> {
-        self.directory.join(directory_name).read_dir().unwrap().map(|file| file.unwrap().path())
+        let prefix = std::fs::read_to_string(self.directory.join(SERIES_FILE)).unwrap() + "-";
+        let files = self.directory.join(directory_name).read_dir().unwrap().flatten();
+        files
+            .filter(move |it| it.file_name().to_string_lossy().starts_with(&prefix))
+            .map(|it| it.path())
     }
 
-    pub fn forget_snapshots(&self) {
-        let paths = SNAPSHOT_DIRECTORIES.into_iter().flat_map(|name| self.list_snapshots(name));
-        paths.for_each(|path| std::fs::remove_file(path).unwrap());
+    /// Makes [`Self::check_snapshots`] cover the commands that start from now on.
+    pub fn start_snapshots(&self, series_id: u64) {
+        std::fs::write(self.directory.join(SERIES_FILE), series_id.to_string()).unwrap();
     }
 
     /// Asserts that nftables, and with `includes_routes` BIRD, have had `hosts` after every command.

@@ -9,7 +9,8 @@ use nix::sched::{CloneFlags, unshare};
 use crate::requirements::{find_program, require_or_skip};
 use crate::support::capture_output;
 
-const FUSE_DEVICE: &str = "/dev/fuse";
+/// [`FaultyDisk::hang_disk`] needs it.
+pub const FUSE_DEVICE: &str = "/dev/fuse";
 
 pub struct FaultyDisk(PathBuf);
 
@@ -24,7 +25,6 @@ pub enum DiskFault {
 /// Gives the calling thread and its descendants a mount namespace for their [`FaultyDisk`]s.
 pub fn isolate_mounts() -> Option<()> {
     find_program("mount")?;
-    require_or_skip(File::open(FUSE_DEVICE).ok(), FUSE_DEVICE)?;
     let isolation = unshare(CloneFlags::CLONE_NEWNS)
         .ok()
         .and_then(|()| capture_output(Command::new("mount").args(["--make-rprivate", "/"])).ok());

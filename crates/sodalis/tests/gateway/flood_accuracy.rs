@@ -377,16 +377,19 @@ fn reload_of_the_address_space_marks_only_the_flood_of_a_stopped_exporter() {
 /// The router exports once a minute. The export at index 11 is lost, or a new process finds no rate in it.
 #[test]
 fn flood_outlasts_one_missed_export_and_only_then_ends_with_the_mark() {
-    for (has_restart, is_continued) in [(false, true), (false, false), (true, true)] {
+    // The loss at index 5 is in the epoch of the first export.
+    for (loss_index, is_continued) in
+        [(Some(11), true), (Some(5), true), (Some(11), false), (None, true)]
+    {
         let mut gateway = TestGateway::start_gateway("");
         let create_flood =
             |indices| SentFlood { is_single_export: true, ..SentFlood::new([1, 1], indices) };
         let floods = [create_flood(0..6), create_flood(12..18)];
         for index in 0..18 + FLOOD_WINDOW_EPOCH_COUNT + 2 {
-            if index == 7 && has_restart {
+            if index == 7 && loss_index.is_none() {
                 wait_for_flood_events(&gateway, 1);
                 gateway = gateway.restart_gateway("");
-            } else if index == 11 && !has_restart {
+            } else if Some(index) == loss_index {
                 gateway.intake.record_loss(FIRST_EPOCH + index, LossCause::CollectorStarted);
             }
             run_epoch(&gateway, &floods[..1 + usize::from(is_continued)], index);
@@ -398,7 +401,7 @@ fn flood_outlasts_one_missed_export_and_only_then_ends_with_the_mark() {
         assert_eq!(
             (duration.as_secs(), end["flows_stopped"] == true),
             if is_continued { (180, false) } else { (60, true) },
-            "has_restart={has_restart}"
+            "loss_index={loss_index:?}"
         );
     }
 }

@@ -13,9 +13,10 @@ use sodalis_protocol::Epoch;
 use tempfile::TempDir;
 
 use crate::consumers::{Consumer, Consumers, Expectation, OutputLayout};
-use crate::faulty_disk::{DiskFault, FaultyDisk, isolate_mounts};
+use crate::faulty_disk::{DiskFault, FUSE_DEVICE, FaultyDisk, isolate_mounts};
 use crate::hanging_store::HANG_MARKER;
 use crate::namespace::Namespace;
+use crate::requirements::require_or_skip;
 use crate::support::*;
 
 /// Every result releases them.
@@ -261,7 +262,7 @@ impl Scenario<'_> {
     fn run_step(&mut self, gateway: TestGateway, step: Step) -> TestGateway {
         let Step { change, transition, fault, max_script_entries } = step;
         let previous = self.model.get_expectation();
-        self.consumers.forget_snapshots();
+        self.consumers.start_snapshots(self.epoch.0);
         if std::mem::replace(&mut self.model.layout.max_script_entries, max_script_entries)
             != max_script_entries
         {
@@ -309,9 +310,13 @@ impl Scenario<'_> {
         let is_always =
             |get_flag: fn(&Expectation) -> bool| get_flag(&previous) && get_flag(&expectation);
         self.model.lapsed_hosts.clone_from(&expectation.lapsed_hosts);
-        // During a fault, a dry run may also remove the rules that only count.
+        // A dry run removes the rules that only count if its script cannot be written, or its list is unknown.
+        let has_counting_rules = !matches!(
+            fault,
+            Some(Fault::FullOutputDisks | Fault::HungScriptDisk | Fault::Partition)
+        );
         let is_enforced = is_always(|it| it.is_enforced);
-        if is_always(|it| it.has_outputs) && (is_enforced || fault.is_none()) {
+        if is_always(|it| it.has_outputs) && (is_enforced || has_counting_rules) {
             let includes_routes = is_enforced && transition != Transition::Stop;
             self.consumers.check_snapshots(&PERMANENT_HOSTS, includes_routes, &description);
         }
@@ -326,7 +331,8 @@ fn check_steps(seed: u64, steps: Vec<Step>) {
         return;
     };
     namespace.run_inside(|| {
-        let Some(()) = isolate_mounts() else { return };
+        let fuse = require_or_skip(std::fs::File::open(FUSE_DEVICE).ok(), FUSE_DEVICE);
+        let Some(()) = fuse.and_then(|_| isolate_mounts()) else { return };
         let directory = Arc::new(TempDir::new().unwrap());
         let disks =
             ["scripts", "routes", "data"].map(|it| FaultyDisk::mount_at(directory.path().join(it)));

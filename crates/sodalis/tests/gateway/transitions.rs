@@ -231,6 +231,9 @@ fn exit_kills_the_descendants_of_a_running_command() {
         "blocklist.outputs = [{{ format = 'text', path = 'list', command = ['sh', '-c', '{script}'] }}]"
     ));
     let process_id = wait_for_file(&gateway, "child", |text| text.ends_with('\n'));
+    // A supervisor's signal for the process group, and the terminal, must reach the command too.
+    let child_id = nix::unistd::Pid::from_raw(process_id.trim().parse().unwrap());
+    assert_eq!(nix::unistd::getpgid(Some(child_id)), Ok(nix::unistd::getpgrp()));
     gateway.end_tasks(true);
     wait_until("the command's child has ended", || {
         let arguments = std::fs::read(format!("/proc/{}/cmdline", process_id.trim()));

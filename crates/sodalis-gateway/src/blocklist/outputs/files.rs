@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
-use nix::sys::signal::{Signal, killpg};
+use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sodalis_blocklist::parse_prefix;
-use tokio::process::Command;
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -66,15 +67,24 @@ pub fn list_prefixes(contents: &[u8]) -> Vec<IpNet> {
     prefixes
 }
 
-/// Kills a cancelled command with its descendants, which could otherwise load an old list after a newer one.
-struct ProcessGroup(Option<Pid>);
+/// Kills a cancelled command with its descendants, which could otherwise load an old list after a newer
+/// one. It stays in the gateway's process group, so that a supervisor's signal and the terminal reach it.
+struct RunningCommand(Child);
 
-impl Drop for ProcessGroup {
+impl Drop for RunningCommand {
     fn drop(&mut self) {
-        if let Some(Err(error)) = self.0.map(|id| killpg(id, Signal::SIGKILL)) {
-            tracing::debug!(%error, "cannot kill a cancelled command");
-        }
+        self.0.id().into_iter().for_each(kill_process_tree);
     }
+}
+
+fn kill_process_tree(id: u32) {
+    let threads = std::fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten();
+    let lists = threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok());
+    let child_ids = String::from_iter(lists);
+    if let Err(error) = kill(Pid::from_raw(id as i32), Signal::SIGKILL) {
+        tracing::debug!(%error, "cannot kill a cancelled command");
+    }
+    child_ids.split_whitespace().filter_map(|id| id.parse().ok()).for_each(kill_process_tree);
 }
 
 pub async fn run_command(command: &[String]) -> anyhow::Result<()> {
@@ -82,15 +92,20 @@ pub async fn run_command(command: &[String]) -> anyhow::Result<()> {
     let mut command = Command::new(program);
     command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let describe_failure = || format!("cannot run {program}");
-    let child = command.process_group(0).spawn().with_context(describe_failure)?;
-    let mut group = ProcessGroup(child.id().map(|id| Pid::from_raw(id as i32)));
-    let output = timeout(COMMAND_TIMEOUT, child.wait_with_output())
+    let mut running = RunningCommand(command.spawn().with_context(describe_failure)?);
+    let (child, mut texts) = (&mut running.0, [Vec::new(), Vec::new()]);
+    let (mut stderr, mut stdout) =
+        child.stderr.take().zip(child.stdout.take()).expect("both are piped");
+    let [errors, output] = &mut texts;
+    let wait = async {
+        tokio::try_join!(child.wait(), stderr.read_to_end(errors), stdout.read_to_end(output))
+    };
+    let (status, ..) = timeout(COMMAND_TIMEOUT, wait)
         .await
         .with_context(|| format!("{program} did not finish within {COMMAND_TIMEOUT:?}"))?
         .with_context(describe_failure)?;
-    group.0 = None;
-    let message = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    let message = String::from_utf8_lossy(&texts.concat()).into_owned();
     let message: String = message.trim().chars().take(MAX_ERROR_LENGTH).collect();
-    ensure!(output.status.success(), "{program} ended with {}: {message}", output.status);
+    ensure!(status.success(), "{program} ended with {status}: {message}");
     Ok(())
 }
