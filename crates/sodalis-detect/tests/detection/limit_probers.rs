@@ -55,7 +55,7 @@ impl LimitProber {
 }
 
 /// The probers that must do no better than guessing.
-pub const DEFEATED_PROBERS: [LimitProber; 11] = [
+pub const DEFEATED_PROBERS: [LimitProber; 12] = [
     LimitProber::new(
         "SYN records an epoch, by the limit on rows",
         (0, 1_000_000),
@@ -106,6 +106,12 @@ pub const DEFEATED_PROBERS: [LimitProber; 11] = [
         (0, 250_000),
         SCALE,
         fill_rates,
+    ),
+    LimitProber::new(
+        "NTP answers an epoch, by their part of the full rows",
+        (0, 250_000),
+        SCALE,
+        fill_with_answers,
     ),
 ];
 
@@ -424,4 +430,44 @@ fn fill_rates(member: &mut Member, sender_count: u32, rng: &mut SeededRng) -> f6
         .map(|it| unsample(create_time_answer(get_partition_host(it, 0), [198, 19, 1, 1], 40)));
     let flood = create_time_answer(get_prober(0), [198, 19, 1, 1], 2000);
     count_listed_markers(&member.run_epoch(markers.chain([flood])).report)
+}
+
+/// Returns a different number of hosts in each partition, up to `max_count`.
+fn list_graded_hosts(max_count: u32) -> impl Iterator<Item = IpAddr> {
+    (0..127).flat_map(move |it| {
+        (1..=it * max_count / 127).map(move |index| get_partition_host(it, index))
+    })
+}
+
+/// Returns four unsampled datagrams, which the table of rows drops in its third round.
+fn create_filler(source: IpAddr, rng: &mut SeededRng) -> FlowRecord {
+    let destination = get_used_address(source, rng.random_range(0..100), 1);
+    FlowRecord {
+        sampling_interval: None,
+        ..create_udp(source, destination, (40_000, 7777), 4, 100)
+    }
+}
+
+/// Fills the table of rows until its third round, and lets the gateway's preparation empty it.
+fn raise_pressure(member: &mut Member, rng: &mut SeededRng) {
+    member.add_records((0..22_000).map(|_| create_filler(draw_client(rng), rng)));
+    (0..2).for_each(|_| member.prepare_close());
+}
+
+/// Gives each partition one answer and another number of other rows. The answer's sender is listed in the following
+/// flood if the table has kept it.
+fn fill_with_answers(member: &mut Member, answer_count: u32, rng: &mut SeededRng) -> f64 {
+    (0..3).for_each(|_| _ = member.run_epoch([create_established(get_prober(1))]));
+    raise_pressure(member, rng);
+    let create_light = |source| FlowRecord {
+        sampling_interval: NonZeroU32::new(10),
+        ..create_time_answer(source, [198, 19, 1, 1], 1)
+    };
+    let markers = || (0..127).map(|it| create_light(get_partition_host(it, 0)));
+    let answers = (0..answer_count).map(|_| create_light(draw_client(rng)));
+    member.add_records(answers.chain(markers()));
+    member.add_records(list_graded_hosts(60).map(|host| create_filler(host, rng)));
+    member.prepare_close();
+    let flood = create_time_answer(get_prober(0), [198, 19, 1, 1], 2000);
+    count_listed_markers(&member.run_epoch(once(flood).chain(markers())).report)
 }

@@ -154,13 +154,21 @@ fn run_cases(suite: &Suite, patterns: &[&str]) -> Vec<String> {
     }
     cases.retain(|(name, _)| patterns.iter().any(|pattern| matches_pattern(name, pattern)));
     assert!(!cases.is_empty(), "no case matches the patterns {patterns:?}");
-    let failures: Vec<_> = (cases.par_iter().with_max_len(1))
-        .filter_map(|(name, run_check)| {
+    let outcomes: Vec<_> = (cases.par_iter().with_max_len(1))
+        .map(|(name, run_check)| {
             let (outcome, details) = run_check();
             println!("{outcome} {name} {details}");
-            (outcome != "ok").then(|| format!("{outcome}/{name}"))
+            (outcome, name)
         })
         .collect();
+    let has_other_pattern = |(outcome, name): &&(&str, &String)| {
+        let mut patterns = list_expected_failures(suite).filter_map(|it| it.split_once('/'));
+        patterns.any(|(expected, pattern)| expected != *outcome && matches_pattern(name, pattern))
+    };
+    let mismatched = Vec::from_iter(outcomes.iter().filter(has_other_pattern));
+    assert!(mismatched.is_empty(), "expected_failures.txt has another outcome for {mismatched:#?}");
+    let failures = outcomes.iter().filter(|(outcome, _)| *outcome != "ok");
+    let failures = Vec::from_iter(failures.map(|(outcome, name)| format!("{outcome}/{name}")));
     let is_expected =
         |name: &str| list_expected_failures(suite).any(|it| matches_pattern(name, it));
     let unexpected = Vec::from_iter(failures.iter().filter(|name| !is_expected(name)));

@@ -199,3 +199,15 @@ fn alert_of_a_region_lasts_while_its_flood_changes_its_rate() {
     let failures: Vec<_> = cases.into_par_iter().filter_map(find_failure).collect();
     assert!(failures.is_empty(), "{failures:?}");
 }
+
+#[test]
+fn alert_of_an_idle_region_lasts_after_its_flood_has_weakened() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    run_idle_epochs(&mut member, 3);
+    for index in 0..45 {
+        let rate = if index < 17 { 2_000_000 } else { 380_000 };
+        let records = create_spoofed_flood((Vector::Syn, "45.0.0.0/8"), rate, 127, &mut rng);
+        let rates = run_records(&mut member, records).activity.flood_rates;
+        assert!(rates.get(&Vector::Syn).is_some_and(|&it| it > 300_000), "index={index} {rates:?}");
+    }
+}
