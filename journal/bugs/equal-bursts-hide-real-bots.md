@@ -6,6 +6,11 @@
 - **Cause:** A burst counted as one draw of a spoofer as soon as two hosts had different numbers of records, or one record had a multiple of the others' samples. Any botnet meets that.
 - **Fix:** The records do differ. Among n bursts of a /24, a spoofer gives n(n-1)/512 pairs the same address. Bots that return give far more, and bots that do not return give none. Bursts count as draws only if those pairs and the
   number of hosts are both within four standard deviations of chance. A burst is a short record, or adjacent single samples, so sampling and varying lengths do not matter. Heavy real senders are left out of that test.
+- **Regressions:** An independent model reviewed that fix.
+  - One host with short records hid 500 reflectors with long flows, because each flow counted as one burst with a wide tolerance. A long record now counts as at least two, the tolerance is below the expected pairs, and chance's
+    share of the bursts must be short. `short_records_of_some_hosts_do_not_hide_long_flows` and `pulse_of_bots_whose_records_are_partly_short_is_listed` show it.
+  - Real bots on 2% of a spoofed range, or a spoofer that leaves out a fifth of each /24, failed the test, so all forged addresses were listed. It now suffices that the hosts with no, one and two bursts are in the ratio of chance, which
+    bots with more bursts do not change. `spoofed_bursts_beside_real_bots_or_from_part_of_each_source_list_no_forged_host` shows it. Many bots with exactly two bursts still defeat both tests.
 - **Identical records:**
   - Below 25 expected pairs, which are about 1,800 bursts in a /16, chance does not differ from bots that never return. Those are listed, because three members share only about one forged address of that /16.
   - One epoch in which 2% of 3,000 bots have two records is exactly 3,060 random draws. It is listed if under a sixteenth of the addresses have a burst. A pulse of real bots would otherwise be lost whole, and of forged addresses,

@@ -25,6 +25,12 @@ const MIN_DISPERSION: f64 = 2.0;
 /// may be one pulse of real bots, and if they are spoofed, three members share fewer than one in 256 of them.
 const MIN_PULSE_DENSITY: f64 = 1.0 / 16.0;
 
+/// The hosts with two bursts may exceed chance by the first factor beside real bots, or in a range with unused
+/// addresses. Beyond the second, they refute a fit of the pairs.
+const DOUBLE_FACTORS: [f64; 2] = [1.5, 3.0];
+/// The fewest bursts of the open epoch that show their length.
+const MIN_CURRENT_BURST_COUNT: usize = 16;
+
 /// A short record with several samples, or the adjacent single samples of one host.
 struct Burst {
     host: u64,
@@ -43,7 +49,10 @@ pub fn find_random_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Opt
     let bursts = list_bursts(block);
     // The rows of earlier epochs may be folded.
     let mut lengths = Vec::from_iter(bursts.iter().filter(|it| it.is_current).map(|it| it.samples));
-    let middle_index = lengths.len().checked_sub(1)? / 2;
+    if lengths.len() < MIN_CURRENT_BURST_COUNT {
+        return None;
+    }
+    let middle_index = (lengths.len() - 1) / 2;
     let median = *lengths.select_nth_unstable_by(middle_index, f32::total_cmp).1;
     let lengths = bursts.iter().map(|burst| burst.samples);
     let max_samples = lengths.filter(|&it| it <= MAX_BURST_FACTOR * median).fold(median, f32::max);
@@ -57,19 +66,29 @@ pub fn find_random_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Opt
             let count =
                 remaining_bursts.iter().take_while(|it| it.host == rows[0].get_host()).count();
             remaining_bursts = &remaining_bursts[count..];
-            let samples = f64::from(sum_samples(rows));
-            let long_rows = rows.iter().filter(|row| !is_short(row.get_span()));
-            let (count, merged_samples) = match rows.iter().any(FloodRow::is_folded) {
-                true => (0, samples),
-                false => (count, long_rows.map(|row| f64::from(row.samples)).sum()),
+            let (samples, short_count) = (f64::from(sum_samples(rows)), count as f64);
+            // A long record has at least two bursts.
+            let long_rows =
+                rows.iter().filter(|row| row.samples > 1.0 && !is_short(row.get_span()));
+            let long_counts =
+                long_rows.map(|row| (f64::from(row.samples) / fit.mean_length).max(2.0));
+            let (count, merged_count) = match rows.iter().any(FloodRow::is_folded) {
+                true => (0.0, samples / fit.mean_length),
+                false => (short_count, long_counts.sum()),
             };
-            let merged_count = merged_samples / fit.mean_length;
-            hosts.push(HostBursts { count: count as f64 + merged_count, merged_count, samples });
+            hosts.push(HostBursts {
+                count: count + merged_count,
+                merged_count,
+                short_count,
+                samples,
+            });
         }
         fit.add_source(&mut hosts, measure_range(rows, 0));
     }
     let span = bursts.iter().map(|burst| burst.span).reduce(Span::extend_to)?;
-    (fit.pairs.expected >= MIN_EXPECTED_PAIR_COUNT && fit.is_random(span)).then_some(max_samples)
+    let has_short_bursts = fit.short_count >= fit.expected_single_count / 2.0;
+    (fit.pairs.expected >= MIN_EXPECTED_PAIR_COUNT && has_short_bursts && fit.is_random(span))
+        .then_some(max_samples)
 }
 
 /// Returns whether the bursts in `block` come from random addresses, if each has `burst_samples`.
@@ -83,7 +102,12 @@ pub fn are_equal_bursts_random<F: AddressFamily>(
         hosts.clear();
         hosts.extend(split_by_prefix(rows, 0).map(|rows| {
             let samples = f64::from(sum_samples(rows));
-            HostBursts { count: (samples / length).floor(), merged_count: 0.0, samples }
+            HostBursts {
+                count: (samples / length).floor(),
+                merged_count: 0.0,
+                short_count: 0.0,
+                samples,
+            }
         }));
         fit.add_source(&mut hosts, measure_range(rows, 0));
     }
@@ -128,6 +152,8 @@ struct HostBursts {
     count: f64,
     /// The part of `count` that is estimated from the samples of long or folded records.
     merged_count: f64,
+    /// Its number of [`Burst`]s.
+    short_count: f64,
     samples: f64,
 }
 
@@ -165,9 +191,14 @@ struct Fit {
     length_variance: f64,
     max_length: f64,
     burst_count: f64,
+    /// The sum of [`HostBursts::short_count`], and the bursts that chance leaves alone on their address.
+    short_count: f64,
+    expected_single_count: f64,
     /// The pairs of bursts from one host, and the hosts with a burst.
     pairs: Statistic,
     hosts: Statistic,
+    /// The hosts with two bursts, against those with none and with one. Bots with more bursts do not change that.
+    doubles: Statistic,
     /// The sum of the hosts' samples, and that of their squared deviations from their source's mean.
     samples: f64,
     squared_deviations: f64,
@@ -196,12 +227,14 @@ impl Fit {
         let pair_count = count_pairs(count).max(0.0) / size;
         let empty_fraction = (1.0 - 1.0 / size).powf(count);
         self.burst_count += count;
+        self.short_count += sum_hosts(hosts, |it| it.short_count);
+        self.expected_single_count += count * empty_fraction;
         self.pairs.add_part(Statistic {
             observed: sum_hosts(hosts, |it| count_pairs(it.count))
                 - merged_count * self.length_variance / 2.0,
             expected: pair_count,
             variance: pair_count,
-            max_bias: MAX_MERGED_ERROR * merged_count,
+            max_bias: MAX_MERGED_ERROR * merged_count.min(2.0 * pair_count),
         });
         self.hosts.add_part(Statistic {
             observed: sum_hosts(hosts, |it| it.count.min(1.0)),
@@ -209,6 +242,17 @@ impl Fit {
             // The variance of the number of empty addresses peaks at a tenth of all.
             variance: pair_count.min(size * empty_fraction.min(0.1)),
             max_bias: MAX_MERGED_ERROR * merged_count * empty_fraction,
+        });
+        let [single_count, double_count] = [1.0, 2.0]
+            .map(|count| hosts.iter().filter(|it| it.count.round() == count).count() as f64);
+        let zero_count = size - sum_hosts(hosts, |it| it.count.round().min(1.0)) + 1.0;
+        let expected = count_pairs(single_count) / zero_count;
+        self.doubles.add_part(Statistic {
+            observed: double_count,
+            expected,
+            variance: expected
+                + expected.powi(2) * (4.0 / single_count.max(1.0) + 1.0 / zero_count),
+            max_bias: 0.0,
         });
         let samples = sum_hosts(hosts, |it| it.samples);
         self.samples += samples;
@@ -218,11 +262,19 @@ impl Fit {
 
     /// `span` covers all the bursts.
     fn is_random(&self, span: Span) -> bool {
+        let Statistic { observed, expected, variance, .. } = self.doubles;
+        let max_error = MAX_DEVIATIONS * variance.sqrt();
+        let [max_count, refuting_count] =
+            DOUBLE_FACTORS.map(|factor| factor * expected + max_error);
+        let has_random_doubles = expected >= MIN_EXPECTED_PAIR_COUNT.max(2.0 * max_error)
+            && (expected - max_error..=max_count).contains(&observed);
+        let has_random_pairs = self.pairs.is_plausible()
+            && self.hosts.is_plausible()
+            && observed <= refuting_count + MIN_EXPECTED_PAIR_COUNT;
         let is_sparse_pulse = span.oldest - span.newest <= TICKS_PER_EPOCH
             && 2.0 * self.pairs.expected < MIN_PULSE_DENSITY * self.burst_count;
         (self.burst_count >= MIN_BURST_HOST_COUNT as f64 && !is_sparse_pulse)
-            && self.pairs.is_plausible()
-            && self.hosts.is_plausible()
+            && (has_random_pairs || has_random_doubles)
             && self.squared_deviations >= MIN_DISPERSION * self.samples
     }
 }

@@ -358,7 +358,7 @@ impl Destinations {
             let is_incomplete = self.incomplete_epoch_count > 0
                 || traffic.warm_up.is_some()
                 || traffic.recovery.has_returned_feed();
-            (key, RegionTraffic { buckets: &traffic.buckets, baseline, is_incomplete })
+            (key, RegionTraffic { buckets: &traffic.buckets, baseline, threshold, is_incomplete })
         })
     }
 

@@ -13,14 +13,20 @@ use super::regions::MinRise;
 use super::traffic_key::TrafficKey;
 use crate::settings::Rules;
 
-/// The weight of one epoch of a flood in [`Level::slope`].
+/// The weight of one epoch in [`Level::slope`].
 const SLOPE_WEIGHT: f32 = 1.0 / 8.0;
+/// A change of a flooded region by this part of the threshold is a step of the flood.
+const MIN_FLOOD_STEP: f32 = 1.0 / 2.0;
+/// Each step takes back this part of what the ordinary level has grown in the flood. The errors of many steps would
+/// otherwise add up.
+const STEP_DECAY: f32 = 1.0 / 16.0;
 
 /// The traffic of one vector to one region in the open epoch.
 pub struct RegionTraffic<'a> {
     pub buckets: &'a Buckets,
     /// It includes what the open epoch adds from a warm-up or a returning feed.
     pub baseline: Volume,
+    pub threshold: Volume,
     /// Whether a known loss, an outage or a warm-up has left some of `buckets` too low.
     pub is_incomplete: bool,
 }
@@ -33,8 +39,17 @@ struct Level {
     baseline: Option<Volume>,
     /// The last epoch in which `ordinary` followed complete buckets.
     measured_epoch: Epoch,
-    /// `ordinary` at the start of a flood, and the complete epochs until no bucket has any of that flood.
-    flood: Option<(Volume, u32)>,
+    flood: Option<Flood>,
+}
+
+struct Flood {
+    /// [`Level::ordinary`] at its start.
+    min_ordinary: Volume,
+    /// Its part of the older buckets.
+    volume: Volume,
+    /// The complete epochs since its start, and those until no bucket has any of it.
+    age: u32,
+    remaining_epoch_count: u32,
 }
 
 impl Level {
@@ -52,7 +67,7 @@ impl RegionLevels {
     pub fn update_level(
         &mut self,
         (key, epoch): (TrafficKey, Epoch),
-        RegionTraffic { buckets, baseline, is_incomplete }: RegionTraffic,
+        RegionTraffic { buckets, baseline, threshold, is_incomplete }: RegionTraffic,
         excluded: &Buckets,
         min_rise: Option<MinRise>,
         rules: &Rules,
@@ -75,26 +90,46 @@ impl RegionLevels {
         }
         (level.ordinary, level.epoch) = (level.ordinary + growth, epoch);
 
-        let has_flood = level.flood.is_some();
-        if let Some((min_ordinary, epoch_count)) = level.flood {
-            let change = peak - older;
-            if !is_incomplete
-                && min_rise.is_some()
-                && !is_reached(change)
-                && !is_reached(change * -1.0)
-            {
-                let correction = change * (1.0 / older_age) - level.slope;
-                level.ordinary += correction;
-                level.slope += correction * SLOPE_WEIGHT;
-                level.measured_epoch = epoch;
+        // No faster change counts as a daily rise.
+        let limit_change = |change: Volume| {
+            change.combine_with(threshold * (1.0 / older_age), |it, max| it.clamp(-max, max))
+        };
+        let (has_flood, expected_older) =
+            (level.flood.is_some(), level.ordinary - level.slope * older_age);
+        if let Some(flood) = &mut level.flood {
+            if !is_incomplete {
+                let change = older - flood.volume - expected_older;
+                let step = change.combine_with(change * -1.0, f32::max).get_fraction_of(threshold);
+                let is_rise_pending = flood.age < rules.bucket_count;
+                if is_rise_pending || step >= MIN_FLOOD_STEP {
+                    if !is_rise_pending && is_reached(peak - level.ordinary) {
+                        level.ordinary += (flood.min_ordinary - level.ordinary) * STEP_DECAY;
+                    }
+                    flood.volume = older - (level.ordinary - level.slope * older_age);
+                } else {
+                    level.slope = limit_change(level.slope + limit_change(change) * SLOPE_WEIGHT);
+                    level.ordinary =
+                        expected_older + limit_change(change) + level.slope * older_age;
+                }
+                (flood.age, level.measured_epoch) = (flood.age.saturating_add(1), epoch);
             }
-            level.ordinary = level.ordinary.combine_with(min_ordinary, f32::max);
-            let epoch_count = epoch_count.checked_sub(u32::from(!is_incomplete || is_outdated));
-            level.flood = epoch_count.map(|count| (min_ordinary, count));
+            // Once the alert has expired, the rest of the excess is an error of the level.
+            let is_expiring =
+                flood.remaining_epoch_count + rules.flood_window_epochs == rules.bucket_count + 1;
+            if is_expiring && !is_incomplete && !is_reached(peak - level.ordinary) {
+                let rest = (peak - level.ordinary).combine_with(Volume::ZERO, f32::max);
+                (level.ordinary, flood.volume) = (level.ordinary + rest, flood.volume - rest);
+            }
+            level.ordinary = level.ordinary.combine_with(flood.min_ordinary, f32::max);
+            flood.remaining_epoch_count -= u32::from(!is_incomplete || is_outdated);
+            level.flood.take_if(|flood| flood.remaining_epoch_count == 0);
         } else {
-            // A baseline lags behind a steady rise by its time constant and the age of the buckets that it takes.
-            let lag = (rules.baseline_epochs + rules.bucket_count) as f32 - older_age;
-            let slope = (older - baseline).combine_with(Volume::ZERO, f32::max) * (1.0 / lag);
+            let slope = match is_incomplete {
+                true => level.slope,
+                false => {
+                    limit_change(level.slope + limit_change(older - expected_older) * SLOPE_WEIGHT)
+                }
+            };
             let ordinary = older + slope * older_age;
             if !is_incomplete || is_outdated || ordinary.packets >= level.ordinary.packets {
                 (level.ordinary, level.slope, level.measured_epoch) = (ordinary, slope, epoch);
@@ -108,8 +143,13 @@ impl RegionLevels {
     /// States that `key` has an alert in the epoch of its last update.
     pub fn record_flood(&mut self, key: TrafficKey, rules: &Rules) {
         if let Some(level) = self.0.get_mut(&key) {
-            let min_ordinary = level.flood.map_or(level.ordinary, |flood| flood.0);
-            level.flood = Some((min_ordinary, rules.bucket_count));
+            let new_flood = Flood {
+                min_ordinary: level.ordinary,
+                volume: Volume::ZERO,
+                age: 0,
+                remaining_epoch_count: 0,
+            };
+            level.flood.get_or_insert(new_flood).remaining_epoch_count = rules.bucket_count + 1;
         }
     }
 

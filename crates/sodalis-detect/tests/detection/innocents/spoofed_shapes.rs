@@ -380,6 +380,80 @@ fn records_with_two_bursts_do_not_hide_real_bots() {
 }
 
 #[test]
+fn short_records_of_some_hosts_do_not_hide_long_flows() {
+    for (host_count, short_count, short_packets) in [
+        (500, 1, 300),
+        (500, 20, 300),
+        (500, 20, 150),
+        (2800, 20, 300),
+        (2800, 100, 150),
+        (5600, 20, 100),
+    ] {
+        let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+        run_idle_epochs(&mut member, 12);
+        let range = parse_prefix("45.7.0.0/20");
+        let hosts = BTreeSet::from_iter((0..host_count).map(|_| draw_address(range, &mut rng)));
+        let records = hosts.iter().enumerate().map(|(index, &host)| {
+            let is_short = index % (hosts.len() / short_count) == 0;
+            let packets = if is_short { short_packets } else { rng.random_range(270..330) };
+            FlowRecord {
+                duration_millis: Some(if is_short { 1000 } else { 60_000 }),
+                ..create_udp(host, get_victim(host), (123, 4444), packets, 468)
+            }
+        });
+        let listed_count = list_hosts(&run_records(&mut member, records)).len();
+        assert_eq!(
+            listed_count,
+            hosts.len(),
+            "host_count={host_count} short_count={short_count} short_packets={short_packets}"
+        );
+    }
+}
+
+#[test]
+fn pulse_of_bots_whose_records_are_partly_short_is_listed() {
+    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+    let bots =
+        BTreeSet::from_iter((0..570).map(|_| draw_address(parse_prefix("45.7.0.0/21"), &mut rng)));
+    let records = bots.iter().map(|&bot| {
+        let (packets, duration_millis) =
+            (rng.random_range(90..110), Some(rng.random_range(500..2000)));
+        FlowRecord {
+            packets: Some(packets),
+            bytes: Some(40 * packets),
+            duration_millis,
+            ..create_syn(bot, get_victim(bot), 80)
+        }
+    });
+    assert_eq!(list_hosts(&run_records(&mut member, records)).len(), bots.len());
+}
+
+#[test]
+fn spoofed_bursts_beside_real_bots_or_from_part_of_each_source_list_no_forged_host() {
+    for (bot_count, max_octet) in [(320, 255), (0, 200)] {
+        let range = parse_prefix("45.16.0.0/18");
+        let mut rng = SeededRng::seed_from_u64(9);
+        let bots = BTreeSet::from_iter((0..bot_count).map(|_| draw_address(range, &mut rng)));
+        let released = list_released_prefixes(6, |rng| {
+            let mut records = draw_flows(create_ping, "45.16.0.0/18", 2500, 100, rng);
+            records.retain(
+                |it| matches!(it.src_addr, IpAddr::V4(source) if source.octets()[3] <= max_octet),
+            );
+            let bursts = bots.iter().map(|&bot| create_ping(bot, rng));
+            records.extend(bursts.map(|it| FlowRecord {
+                packets: Some(100),
+                bytes: Some(4400),
+                ..it
+            }));
+            records
+        });
+        let hosts = released.iter().filter(|it| it.level.is_host());
+        let forged_count = hosts.filter(|it| !bots.contains(&it.to_network().addr())).count();
+        assert_eq!(forged_count, 0, "bot_count={bot_count} max_octet={max_octet}");
+    }
+}
+
+#[test]
 fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
     let mut failures = Vec::new();
     for (name, create_packet) in FIXED_PORT_FLOODS[..2].iter().chain(&SCAN_LIKE_FLOODS) {

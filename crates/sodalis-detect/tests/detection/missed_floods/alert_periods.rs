@@ -201,6 +201,26 @@ fn alert_of_a_region_lasts_while_its_flood_changes_its_rate() {
 }
 
 #[test]
+fn alert_of_a_region_lasts_while_its_flood_varies_beside_long_records() {
+    let find_end = |(rate, variation): (f64, f64)| {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        let client = create_syn([12, 0, 0, 1].into(), [198, 18, 9, 9].into(), 80);
+        let client = FlowRecord { duration_millis: Some(60_000), ..client };
+        run_idle_epochs(&mut member, 10);
+        let is_ended = |_: &u32| {
+            let rate = rate * (1.0 + rng.random_range(-variation..variation));
+            let records = create_region_traffic(rate as u64, &mut rng).into_iter().chain([client]);
+            run_records(&mut member, records).activity.flood_rates.is_empty()
+        };
+        // The baseline reaches none of these floods in that time.
+        Some((rate, variation, (0..200).find(is_ended)?))
+    };
+    let cases = [(500_000.0, 0.05), (500_000.0, 0.15), (500_000.0, 0.3), (1_000_000.0, 0.6)];
+    let failures: Vec<_> = cases.into_par_iter().filter_map(find_end).collect();
+    assert!(failures.is_empty(), "the alerts end early: {failures:?}");
+}
+
+#[test]
 fn alert_of_an_idle_region_lasts_after_its_flood_has_weakened() {
     let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
     run_idle_epochs(&mut member, 3);
