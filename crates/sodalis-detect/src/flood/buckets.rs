@@ -154,6 +154,13 @@ impl Buckets {
         get_volume(&self.arrived) + get_volume(&self.earlier)
     }
 
+    /// Returns the totals of the epochs from `first_index` on.
+    pub fn copy_older_totals(&self, first_index: usize) -> Self {
+        let get_volume =
+            |index| if index < first_index { Volume::ZERO } else { self.get_total(index) };
+        Self { arrived: Vec::new(), earlier: (0..self.count_epochs()).map(get_volume).collect() }
+    }
+
     /// Makes the earlier records older by `epoch_count` epochs.
     pub fn skip_epochs(&mut self, epoch_count: usize) {
         if !self.earlier.is_empty() {

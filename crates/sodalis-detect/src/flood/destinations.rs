@@ -238,7 +238,7 @@ impl Destinations {
         if !rules.has_baselines() {
             return;
         }
-        if !row.has_unused_destination() {
+        if !row.has_unused_destination() && row.purpose != Purpose::Lookup {
             self.add_to_key(row.get_key().to_region::<F>(), row, rules);
         }
         if has_address_total(row)
@@ -345,6 +345,15 @@ impl Destinations {
         let prefixes =
             self.traffic.iter().filter(|(key, it)| key.is_whole_prefix() && it.has_used_space);
         prefixes.map(|(&key, traffic)| (key, traffic.rise_limit.is_some()))
+    }
+
+    /// Returns the regions whose buckets hold a flood that has had an alert.
+    pub fn list_alerted_regions(&self) -> impl Iterator<Item = &TrafficKey> {
+        let alerted = self
+            .traffic
+            .iter()
+            .filter(|(key, it)| it.rise_limit.is_some() && key.is_whole_region());
+        alerted.map(|(key, _)| key)
     }
 
     pub fn list_regions<F: AddressFamily>(
@@ -457,8 +466,8 @@ impl Destinations {
             };
         }
         for (key, surge) in &surges.by_key {
-            let vector = key.get_vector().unwrap_or(Vector::Dns);
-            if let Destination::Region(index) = key.get_destination()
+            if let (Destination::Region(index), Some(vector)) =
+                (key.get_destination(), key.get_vector())
                 && spread_excess[key].get_fraction_of(surge.threshold) >= MIN_SPREAD_SURGE
             {
                 let is_tcp = is_tcp_vector(vector);

@@ -76,10 +76,13 @@ impl RegionLevels {
         let peak = buckets.find_peak_without(excluded);
         let [lower_quartile, older] = find_older_quantiles(buckets, excluded, rules);
         let older_age = 0.75 * rules.bucket_count as f32 - 0.5;
-        // The buckets also lack the records of an exporter that has paused.
-        let is_incomplete = is_incomplete || lower_quartile.packets < baseline.packets / 2.0;
-
         let level = self.0.entry(key).or_insert(Level::new(baseline, Volume::ZERO, epoch));
+        // The buckets of a busy region also lack the records of an exporter that has paused. A longer drop is real.
+        let has_pause = baseline.get_fraction_of(threshold) >= 1.0
+            && lower_quartile.packets < baseline.packets / 2.0
+            && epoch.0.saturating_sub(level.measured_epoch.0) <= rules.bucket_count.into();
+        let is_known_incomplete = is_incomplete;
+        let is_incomplete = is_incomplete || has_pause;
         let max_age = MAX_SILENCE_SECONDS / u64::from(rules.epoch_seconds);
         let is_outdated = epoch.0.saturating_sub(level.measured_epoch.0) > max_age;
         let elapsed_count = if is_outdated { 0 } else { epoch.0.saturating_sub(level.epoch.0) };
@@ -131,7 +134,10 @@ impl RegionLevels {
                 }
             };
             let ordinary = older + slope * older_age;
-            if !is_incomplete || is_outdated || ordinary.packets >= level.ordinary.packets {
+            if !is_incomplete
+                || is_outdated
+                || (is_known_incomplete && ordinary.packets >= level.ordinary.packets)
+            {
                 (level.ordinary, level.slope, level.measured_epoch) = (ordinary, slope, epoch);
             }
         }

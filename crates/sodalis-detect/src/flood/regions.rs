@@ -26,13 +26,18 @@ pub struct PrefixExcess {
 }
 
 impl PrefixExcess {
-    /// Returns an entry for each surging region. `has_alert` is whether a prefix gets one in the open epoch.
+    /// Returns an entry for each region that surges or has recently had an alert. `has_alert` is whether a prefix
+    /// gets one in the open epoch.
     pub fn compute_by_region<F: AddressFamily>(
         destinations: &Destinations,
         has_alert: impl Fn(TrafficKey) -> bool,
         &EpochContext { surges, rules, .. }: &EpochContext<F>,
     ) -> HashMap<TrafficKey, Self> {
-        let keys = surges.by_key.keys().filter(|key| key.is_region());
+        let keys = surges
+            .by_key
+            .keys()
+            .filter(|key| key.is_region())
+            .chain(destinations.list_alerted_regions());
         let mut regions = HashMap::from_iter(keys.map(|&key| (key, Self::default())));
         if regions.is_empty() {
             return regions;

@@ -351,6 +351,7 @@ impl<F: AddressFamily> FloodTracker<F> {
                     flooded_vector,
                     parts,
                     reflected.get(&key),
+                    rules,
                 )
             });
             let Some(floods) = floods else {

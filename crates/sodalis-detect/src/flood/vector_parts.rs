@@ -15,6 +15,7 @@ use super::row::FloodRow;
 use super::senders::Senders;
 use super::traffic_key::TrafficKey;
 use crate::address::AddressFamily;
+use crate::settings::Rules;
 
 /// The attributed traffic of one surge, by the vector of its votes.
 pub type VectorParts = BTreeMap<Vector, Buckets>;
@@ -83,6 +84,7 @@ impl SurgeFloods {
         flooded_vector: Option<Vector>,
         parts: &VectorParts,
         reflected: Option<&Buckets>,
+        rules: &Rules,
     ) -> Option<Self> {
         let get_packets = |part: &Buckets| part.find_peak().packets;
         let get_traffic = |vector| match (parts.get(&vector), reflected) {
@@ -93,15 +95,24 @@ impl SurgeFloods {
             }
             (part, _) => part,
         };
+        // The rows of earlier epochs have left the flood window, so those buckets cannot be divided.
+        let window_epochs = rules.flood_window_epochs.max(1) as usize;
+        let has_recent_arrivals = buckets.list_arrival_indices().any(|index| index < window_epochs);
+        let has_others = |main_vector| parts.keys().any(|&vector| vector != main_vector);
         let exclude_others = |main_vector| {
             let others = parts.keys().filter(|&&vector| vector != main_vector);
-            sum_parts(others.filter_map(|&vector| get_traffic(vector)).chain([excluded]))
+            let older = (has_others(main_vector) && has_recent_arrivals)
+                .then(|| buckets.copy_older_totals(window_epochs));
+            sum_parts(
+                others.filter_map(|&vector| get_traffic(vector)).chain([excluded]).chain(&older),
+            )
         };
         let remaining_vector = flooded_vector.filter(|&vector| {
             let explained =
                 buckets.find_peak() - buckets.find_peak_without(&exclude_others(vector));
-            parts.keys().all(|&it| it == vector)
-                || (surge.excess - explained).get_fraction_of(surge.threshold) >= 1.0
+            !has_others(vector)
+                || (has_recent_arrivals
+                    && (surge.excess - explained).get_fraction_of(surge.threshold) >= 1.0)
         });
         let heaviest = parts.iter().max_by(|a, b| get_packets(a.1).total_cmp(&get_packets(b.1)));
         let main_vector = remaining_vector.or(heaviest.map(|it| *it.0))?;

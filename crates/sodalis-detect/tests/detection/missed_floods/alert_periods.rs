@@ -231,3 +231,34 @@ fn alert_of_an_idle_region_lasts_after_its_flood_has_weakened() {
         assert!(rates.get(&Vector::Syn).is_some_and(|&it| it > 300_000), "index={index} {rates:?}");
     }
 }
+
+#[test]
+fn flood_of_one_prefix_does_not_hide_a_later_one_of_its_region() {
+    for (pause_count, has_restart) in [(68, false), (20, false), (8, true)] {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        for index in 0..12 + pause_count {
+            if has_restart && index == 16 {
+                restart_member(&mut member, 0);
+            }
+            let flood =
+                create_spoofed_flood(SPOOFED_SYNS, 1_000_000 * u64::from(index < 12), 1, &mut rng);
+            run_records(&mut member, flood.into_iter().chain(create_region_traffic(400, &mut rng)));
+        }
+        let report = run_records(&mut member, create_region_traffic(500_000, &mut rng));
+        assert!(!report.activity.flood_rates.is_empty(), "pause_count={pause_count}");
+    }
+}
+
+#[test]
+fn long_flow_beside_a_reflection_on_an_unknown_port_adds_no_direct_flood() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    let tunnel =
+        create_udp([45, 201, 0, 9].into(), [198, 18, 1, 8].into(), (51_820, 51_820), 240, 400);
+    run_idle_epochs(&mut member, 16);
+    for index in 0..20 {
+        let mut records = create_datagrams((80, 100), Some(7777), 500_000, &mut rng);
+        records.push(FlowRecord { duration_millis: Some(120_000), ..tunnel });
+        let rates = run_records(&mut member, records).activity.flood_rates;
+        assert_eq!(Vec::from_iter(rates.keys()), [&Vector::UdpReflection], "index={index}");
+    }
+}

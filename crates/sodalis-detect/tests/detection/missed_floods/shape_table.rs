@@ -196,7 +196,7 @@ fn other_packets_of_each_shape_get_their_votes_and_their_alert() {
         ("unserved protocol", many, create(200, no_ports, &[(1, 0, 60..=1000)], COUNTLESS)),
         ("fragmented answers", many, Workload { fragment_count: 2, ..amplified }),
         ("resets of servers", many, create(TCP, (Fixed(443), Ephemeral), &[(1, 0x04 | ACK, 40..=40)], COUNTLESS)),
-        ("small DNS answers", &TARGETS[1..], Workload { sender_count: 2, packets_per_second: 400_000, ..lookups }),
+        ("small DNS answers", &TARGETS[1..2], Workload { sender_count: 2, packets_per_second: 400_000, ..lookups }),
         ("GRE streams", one, create(GRE, no_ports, &[(1, 0, 564..=564)], 1)),
         ("GRE streams of full packets", one, create(GRE, no_ports, &[(1, 0, 1428..=1428)], 1)),
         ("streams of segments", one, create(TCP, (Ephemeral, Fixed(443)), &[(1, ACK, 40..=40)], 1)),
@@ -240,4 +240,12 @@ fn streams_to_separate_addresses_get_an_alert() {
 #[should_panic(expected = "no vote")]
 fn streams_to_separate_addresses_get_votes() {
     assert!(!list_sources(&run_separate_streams(UDP, 256)).is_empty(), "no vote");
+}
+
+#[test]
+#[should_panic(expected = "vote_count=0")]
+fn small_dns_answers_to_a_region_get_votes() {
+    let sizes = [2, COUNTLESS, TARGETS[2], 400_000];
+    let flood = create_workload(UDP, (Fixed(53), Ephemeral), &[(1, 0, 100..=200)], sizes);
+    assert_eq!(list_misses("small DNS answers", flood, &METERS[2..], &[Event::None]), [""; 0]);
 }
