@@ -25,9 +25,12 @@ const MIN_DISPERSION: f64 = 2.0;
 /// may be one pulse of real bots, and if they are spoofed, three members share fewer than one in 256 of them.
 const MIN_PULSE_DENSITY: f64 = 1.0 / 16.0;
 
-/// The hosts with two bursts may exceed chance by the first factor beside real bots, or in a range with unused
-/// addresses. Beyond the second, they refute a fit of the pairs.
+/// The hosts with two bursts may exceed chance by the first factor beside real bots.
+/// Beyond the second, they refute a fit of the pairs.
 const DOUBLE_FACTORS: [f64; 2] = [1.5, 3.0];
+/// The part of each source that a spoofer may leave out, and the most of the hosts without a burst that this explains.
+const MAX_UNUSED_FRACTION: f64 = 1.0 / 4.0;
+const MAX_UNUSED_ZERO_FRACTION: f64 = 5.0 / 6.0;
 /// The fewest bursts of the open epoch that show their length.
 const MIN_CURRENT_BURST_COUNT: usize = 16;
 
@@ -163,7 +166,7 @@ struct Statistic {
     observed: f64,
     expected: f64,
     variance: f64,
-    /// The most by which [`HostBursts::merged_count`] changes the difference between the first two.
+    /// The most by which estimated counts or unused addresses change the difference between the first two.
     max_bias: f64,
 }
 
@@ -247,12 +250,13 @@ impl Fit {
             .map(|count| hosts.iter().filter(|it| it.count.round() == count).count() as f64);
         let zero_count = size - sum_hosts(hosts, |it| it.count.round().min(1.0)) + 1.0;
         let expected = count_pairs(single_count) / zero_count;
+        let unused_count = (MAX_UNUSED_FRACTION * size).min(MAX_UNUSED_ZERO_FRACTION * zero_count);
         self.doubles.add_part(Statistic {
             observed: double_count,
             expected,
             variance: expected
                 + expected.powi(2) * (4.0 / single_count.max(1.0) + 1.0 / zero_count),
-            max_bias: 0.0,
+            max_bias: expected * unused_count / (zero_count - unused_count),
         });
         let samples = sum_hosts(hosts, |it| it.samples);
         self.samples += samples;
@@ -262,12 +266,13 @@ impl Fit {
 
     /// `span` covers all the bursts.
     fn is_random(&self, span: Span) -> bool {
-        let Statistic { observed, expected, variance, .. } = self.doubles;
+        let Statistic { observed, expected, variance, max_bias } = self.doubles;
         let max_error = MAX_DEVIATIONS * variance.sqrt();
         let [max_count, refuting_count] =
             DOUBLE_FACTORS.map(|factor| factor * expected + max_error);
         let has_random_doubles = expected >= MIN_EXPECTED_PAIR_COUNT.max(2.0 * max_error)
-            && (expected - max_error..=max_count).contains(&observed);
+            && (expected - max_error..=max_count.max(expected + max_bias + max_error))
+                .contains(&observed);
         let has_random_pairs = self.pairs.is_plausible()
             && self.hosts.is_plausible()
             && observed <= refuting_count + MIN_EXPECTED_PAIR_COUNT;

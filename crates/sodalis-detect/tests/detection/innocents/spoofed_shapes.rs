@@ -430,12 +430,12 @@ fn pulse_of_bots_whose_records_are_partly_short_is_listed() {
 
 #[test]
 fn spoofed_bursts_beside_real_bots_or_from_part_of_each_source_list_no_forged_host() {
-    for (bot_count, max_octet) in [(320, 255), (0, 200)] {
+    for (bot_count, max_octet, draw_count) in [(320, 255, 2500), (0, 200, 2500), (0, 200, 5000)] {
         let range = parse_prefix("45.16.0.0/18");
         let mut rng = SeededRng::seed_from_u64(9);
         let bots = BTreeSet::from_iter((0..bot_count).map(|_| draw_address(range, &mut rng)));
         let released = list_released_prefixes(6, |rng| {
-            let mut records = draw_flows(create_ping, "45.16.0.0/18", 2500, 100, rng);
+            let mut records = draw_flows(create_ping, "45.16.0.0/18", draw_count, 100, rng);
             records.retain(
                 |it| matches!(it.src_addr, IpAddr::V4(source) if source.octets()[3] <= max_octet),
             );
