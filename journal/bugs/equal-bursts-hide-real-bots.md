@@ -10,7 +10,8 @@
   - One host with short records hid 500 reflectors with long flows, because each flow counted as one burst with a wide tolerance. A long record now counts as at least two, the tolerance is below the expected pairs, and chance's
     share of the bursts must be short. `short_records_of_some_hosts_do_not_hide_long_flows` and `pulse_of_bots_whose_records_are_partly_short_is_listed` show it.
   - Real bots on 2% of a spoofed range, or a spoofer that leaves out a fifth of each /24, failed the test, so all forged addresses were listed. It now suffices that the hosts with no, one and two bursts are in the ratio of chance, which
-    bots with more bursts do not change. `spoofed_bursts_beside_real_bots_or_from_part_of_each_source_list_no_forged_host` shows it. Many bots with exactly two bursts still defeat both tests.
+    bots with more bursts do not change. `spoofed_bursts_beside_real_bots_or_from_part_of_each_source_list_no_forged_host` shows it. Up to a quarter of each /24 may be unused. Many bots with exactly two bursts still defeat both tests, and so does a spoofer
+    with unused addresses and more than about three bursts for each of the others.
 - **Identical records:**
   - Below 25 expected pairs, which are about 1,800 bursts in a /16, chance does not differ from bots that never return. Those are listed, because three members share only about one forged address of that /16.
   - One epoch in which 2% of 3,000 bots have two records is exactly 3,060 random draws. It is listed if under a sixteenth of the addresses have a burst. A pulse of real bots would otherwise be lost whole, and of forged addresses,
