@@ -13,3 +13,4 @@
 
 An independent model that tested the fix kept one member too slow for good. It announced itself in every epoch, so the wait after each outage passed the endorsement deadline.
 A straggler now gets 5 s with a quorum, and none in the last 5 s before that deadline. A recovered one can therefore still lose one epoch of an outage, and the next one restores its wait. The first test has these cases.
+The first attempt still failed the finder's script, because the outage also counted as a load, under which stragglers are awaited. `straggler_does_not_fail_an_epoch_whose_uploads_have_waited_for_an_outage` shows that.

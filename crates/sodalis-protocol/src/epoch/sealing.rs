@@ -304,8 +304,8 @@ impl Planner<'_> {
         let is_interrupted = follows_outage || self.follows_short_outage(epoch);
         let is_loaded = arrivals.majority_millis >= timing.seal_deadline_ms;
         // A straggler can show its recovery only while others get their certificates by the deadline.
-        let awaits_stragglers =
-            has_backlog || is_interrupted && self.has_time_for_stragglers(epoch) || is_loaded;
+        let awaits_stragglers = has_backlog
+            || if is_interrupted { self.has_time_for_stragglers(epoch) } else { is_loaded };
         let is_awaited = |name: &&Name| awaits_stragglers || !self.state.is_straggler(epoch, name);
         let awaited = Vec::from_iter(missing.filter(is_awaited));
         let is_overdue = elapsed_ms >= timing.max_seal_deadline_ms && !follows_outage;

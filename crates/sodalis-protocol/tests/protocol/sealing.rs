@@ -139,6 +139,35 @@ fn straggler_is_awaited_after_an_outage() {
     }
 }
 
+/// The outage has delayed most uploads, as a load would.
+#[test]
+fn straggler_does_not_fail_an_epoch_whose_uploads_have_waited_for_an_outage() {
+    let (mut group, epoch) = (Group::with_first_seal(0..MEMBER_COUNT), FIRST + 3);
+    [1, 2].into_iter().for_each(|index| _ = seal_epoch(&mut group, FIRST + index, 0..19));
+    let members = (0..MEMBER_COUNT).map(TestConsortium::get_member_name);
+    let uploading_members = [(epoch, members.collect())].into();
+    let mut arrivals = Default::default();
+    for (offset_ms, certified_count, expected) in [(11_000, 0, false), (15_000, 19, true)] {
+        start_epoch(&mut group, epoch, 0..certified_count);
+        let millis = offset_ms - 11_000;
+        let duration = ContactDuration {
+            reporting_millis: millis,
+            working_millis: millis,
+            steady_millis: millis,
+        };
+        let planner = Planner {
+            contact_durations: PerGroup::from_fn(GroupSet::FOUR, |_| duration),
+            uploading_members: &uploading_members,
+            arrivals: &arrivals,
+            ..group.create_planner(group.consortium.get_close_millis(epoch) + offset_ms, 60_000)
+        };
+        let plan = planner.create_plan();
+        let is_sealed = plan.records.iter().any(|it| matches!(it, Record::Seal(_)));
+        assert_eq!(is_sealed, expected, "offset_ms={offset_ms}");
+        arrivals = plan.arrivals;
+    }
+}
+
 /// Nodes that have yet to catch up discard the abstentions of the gateways that are still behind.
 #[test]
 fn epoch_that_closes_just_after_a_catch_up_is_not_sealed_without_a_member() {
