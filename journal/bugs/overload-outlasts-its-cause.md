@@ -81,5 +81,5 @@ The finder's script ran on a busy machine, with a load average of 90 to 270, and
 | 130, none | No result even before the pause | Passes. One epoch of the pause and the first after it fail. |
 | 80, three | Two epochs withheld without any member, then all fail, with 115 elections and 1,487 descriptors | Passes, with 5 elections. Only the first epoch of the pause fails. |
 
-In both runs of the new code, descriptors and memory were within 2% of their earlier values 45 s after the pause. Threads had risen from 15 to at most 30.
+Without the pause, 0.4.0 passed with 80 members and three busy loops. In both runs of the new code, descriptors and memory were within 2% of their earlier values 45 s after the pause. Threads had risen from 15 to at most 30.
 In the simulation, 2,000 members with the minimal layout had a result after 2.0 s. After a pause of all nodes for 16 s, every epoch had all of them, and the second to close afterwards took 2.0 s again. The old rules were not simulated at that size.
