@@ -84,9 +84,10 @@ impl OutputLayout {
 
     pub fn format_outputs(&self) -> String {
         let Self { directory, script_name, max_script_entries } = self;
+        // `birdc` fails if the command of the other output interrupts its listing.
         let format_command = |load: &str, list: &str, snapshots: &str| {
             format!(
-                "['sh', '-c', 'cd {directory:?} && id=$(cat {SERIES_FILE}) && {load} && {list} > new$$ && mv new$$ {snapshots}/$id-$$']"
+                "['sh', '-c', 'cd {directory:?} && id=$(cat {SERIES_FILE}) && {load} && if {list} > new$$; then mv new$$ {snapshots}/$id-$$; fi']"
             )
         };
         let load = format!("nft -f scripts/{script_name}");
