@@ -1,8 +1,8 @@
 # What the fixes of 0.4.1 cost in speed
 
-Release 0.4.0 (`ec810099`) against the bug fixes up to `7bdad906`. Later commits were not measured.
+This page compares release 0.4.0 (`ec810099`) with the bug fixes up to `dff8170e`. Later commits were not measured.
 
-**No median of latency or CPU time lies outside the release's range.** The median close-to-result p50 is 7% higher (721 ms against 675 ms), just inside that range, and one run with the fixes (799 ms) is above it. Three short runs can neither show nor exclude a cost of that size.
+**The median close-to-result p50 is 7% higher with the fixes (709 ms against 665 ms), which is above the release's range.** Under a spoofed flood, the collector handles 9% fewer records per CPU-second (4.2M against 4.6M), and its longest epoch close takes 109 ms against 79 ms. A gateway's peak memory is 13% higher (401 MB against 355 MB). These three medians are also outside the release's range. The cluster's p99, its CPU time and the collector's rate on typical traffic are inside it.
 
 ## Method
 
@@ -10,44 +10,63 @@ The machine was a 32-core virtual machine (AMD EPYC) that ran nothing else, on a
 
 ```sh
 cargo build --release -p sodalis -p sodalis-collector --bin sodalis --example collector_benchmark
-target/release/sodalis benchmark --groups 4 --members 40 --epochs 6 --seed 5201 --records-per-second 100000
+target/release/sodalis benchmark --groups 4 --members 40 --epochs 6 --seed 5301 --records-per-second 100000
 target/release/examples/collector_benchmark --formats ipfix --scenarios typical,spoofed-flood \
     --receivers sodalis --records-per-second 3000000 --epochs 2 --repeats 1
 ```
 
-## Results
+## Results for `dff8170e`
 
 Each cell lists runs 1, 2 and 3. The last column compares the median of the fixes with the release's range.
 
 | Figure | 0.4.0 | With the fixes | Medians | Range |
 | --- | --- | --- | --- | --- |
 | **Cluster** | | | | |
-| Close to result, p50, ms | 723, 675, 670 | 721, 799, 701 | 675, 721 | inside |
-| Close to result, p99, ms | 754, 1,373, 719 | 769, 1,204, 815 | 754, 815 | inside |
-| Close to result, maximum, ms | 757, 1,420, 720 | 770, 1,208, 819 | 757, 819 | inside |
-| Busiest group, CPU-seconds per epoch | 4.085, 4.087, 3.727 | 3.897, 4.122, 3.750 | 4.085, 3.897 | inside |
-| Mean group, CPU-seconds per epoch | 3.158, 3.238, 2.873 | 3.032, 3.215, 2.915 | 3.158, 3.032 | inside |
-| Gateway, CPU-seconds per epoch | 0.479, 0.456, 0.417 | 0.451, 0.479, 0.438 | 0.456, 0.451 | inside |
-| Busiest group, MB received per epoch | 358.8, 359.3, 358.3 | 357.7, 358.5, 357.2 | 358.8, 357.7 | **below** |
-| Upload, MB per member and epoch | 8.300, 8.303, 8.296 | 8.298, 8.302, 8.298 | 8.300, 8.298 | inside |
+| Close to result, p50, ms | 670, 665, 649 | 709, 712, 654 | 665, 709 | **above** |
+| Close to result, p99, ms | 742, 697, 775 | 775, 757, 697 | 742, 757 | inside |
+| Close to result, maximum, ms | 745, 699, 775 | 777, 759, 699 | 745, 759 | inside |
+| Busiest group, CPU-seconds per epoch | 3.893, 3.718, 3.725 | 3.772, 3.847, 3.602 | 3.725, 3.772 | inside |
+| Mean group, CPU-seconds per epoch | 3.005, 2.868, 2.889 | 2.931, 2.961, 2.794 | 2.889, 2.931 | inside |
+| Gateway, CPU-seconds per epoch | 0.454, 0.420, 0.420 | 0.455, 0.446, 0.428 | 0.420, 0.446 | inside |
+| Busiest group, MB received per epoch | 359.1, 357.1, 357.1 | 358.4, 356.6, 357.8 | 357.1, 357.8 | inside |
+| Upload, MB per member and epoch | 8.297, 8.295, 8.296 | 8.299, 8.298, 8.295 | 8.296, 8.298 | **above**, by 0.01% |
+| Aggregator, peak memory, MB | 379, 404, 472 | 427, 402, 464 | 404, 427 | inside |
+| Gateway, peak memory, MB | 355, 365, 348 | 404, 401, 381 | 355, 401 | **above** |
 | **Collector, typical traffic** | | | | |
-| Million records per CPU-second | 7.5, 7.9, 10.8 | 8.9, 7.9, 7.9 | 7.9, 7.9 | inside |
-| The same, listener only | 8.8, 9.2, 12.8 | 10.6, 9.6, 9.6 | 9.2, 9.6 | inside |
-| Longest epoch close, ms | 10, 14, 7 | 12, 12, 18 | 10, 12 | inside |
-| Peak memory, MiB | 172, 171, 175 | 129, 129, 129 | 172, 129 | **below** |
+| Million records per CPU-second | 8.8, 8.4, 9.3 | 8.0, 9.6, 9.2 | 8.8, 9.2 | inside |
+| The same, listener only | 10.3, 9.8, 10.9 | 9.6, 11.8, 11.2 | 10.3, 11.2 | **above** |
+| Longest epoch close, ms | 13, 15, 11 | 17, 15, 12 | 13, 15 | inside |
+| Peak memory, MiB | 174, 183, 178 | 138, 138, 136 | 178, 138 | **below** |
 | **Collector, spoofed flood** | | | | |
-| Million records per CPU-second | 3.9, 4.0, 4.9 | 5.1, 4.2, 4.2 | 4.0, 4.2 | inside |
-| The same, listener only | 6.8, 7.2, 8.4 | 8.6, 7.3, 7.2 | 7.2, 7.3 | inside |
-| Longest epoch close, ms | 109, 87, 68 | 55, 93, 76 | 87, 76 | inside |
-| Peak memory, MiB | 456, 491, 427 | 317, 455, 372 | 456, 372 | **below** |
+| Million records per CPU-second | 4.6, 4.4, 4.6 | 4.2, 4.7, 4.2 | 4.6, 4.2 | **below** |
+| The same, listener only | 8.3, 7.7, 8.2 | 8.4, 9.1, 8.4 | 8.2, 8.4 | **above** |
+| Longest epoch close, ms | 72, 79, 101 | 133, 93, 109 | 79, 109 | **above** |
+| Peak memory, MiB | 491, 439, 441 | 445, 389, 369 | 441, 389 | **below** |
 | **Whole run** | | | | |
-| Seconds that the virtual CPUs waited for the host | 4.6, 67.9, 2.2 | 9.9, 59.2, 15.3 | 4.6, 15.3 | inside |
+| Seconds that the virtual CPUs waited for the host | 4.2, 5.5, 7.0 | 3.6, 9.9, 3.7 | 5.5, 3.7 | **below** |
 
 Every run of both commits published 6 of 6 epochs, none wrong, with 100% of the members included, at 4.0M records a second in total. No record was dropped and no sketch was late. The collector benchmark lost 0.000% of its records.
 
 ## Limits of the comparison
 
-- The second run of each commit waited about a minute of CPU time for the host, and has that commit's worst p99. This widens the release's range: without those two runs, both p99 values with the fixes are above both of the release.
+- Three short runs give only a rough range. For the p50 and for both worse figures of the spoofed flood, one run with the fixes is inside the release's range or better. A gateway's peak memory is above that range in all three runs. The causes were not investigated.
 - With six epochs, p99 is in effect the slowest epoch.
 - The collector benchmark's allocator setup differs. At 0.4.0 it set `MIMALLOC_PURGE_DELAY=-1` itself, and now it includes the `allocator` module of `sodalis`. Its lower peak memory may come from that change, and does not show that a gateway uses less.
 - No faults were injected, and all traffic went over loopback.
+
+## Earlier measurements
+
+A measurement of `d078c345`, whose single runs were not kept, gave a cluster p50 of 708 ms against 804 ms, inside the release's range, and 7.5M against 8.0M typical records per CPU-second, just below it.
+
+The fixes up to `7bdad906` were measured by the same method with seed 5201. No median of latency or CPU time lay outside the release's range. The median p50 was 7% higher, just inside that range, and one run with the fixes was above it.
+
+| Figure | 0.4.0 | `7bdad906` | Medians | Range |
+| --- | --- | --- | --- | --- |
+| Close to result, p50, ms | 723, 675, 670 | 721, 799, 701 | 675, 721 | inside |
+| Close to result, p99, ms | 754, 1,373, 719 | 769, 1,204, 815 | 754, 815 | inside |
+| Busiest group, CPU-seconds per epoch | 4.085, 4.087, 3.727 | 3.897, 4.122, 3.750 | 4.085, 3.897 | inside |
+| Typical traffic, million records per CPU-second | 7.5, 7.9, 10.8 | 8.9, 7.9, 7.9 | 7.9, 7.9 | inside |
+| Spoofed flood, million records per CPU-second | 3.9, 4.0, 4.9 | 5.1, 4.2, 4.2 | 4.0, 4.2 | inside |
+| Spoofed flood, longest epoch close, ms | 109, 87, 68 | 55, 93, 76 | 87, 76 | inside |
+
+In that measurement, the second run of each commit waited about a minute of CPU time for the host, which widened the release's range. Without those two runs, both p99 values with the fixes were above both of the release.
