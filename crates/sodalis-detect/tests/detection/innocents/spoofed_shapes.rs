@@ -479,3 +479,44 @@ fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
     }
     assert_eq!(failures, []);
 }
+
+#[test]
+#[should_panic(expected = "forged addresses are listed")]
+fn dense_spoofed_bursts_without_the_first_and_last_address_of_each_source_list_no_host() {
+    let released = list_released_prefixes(8, |rng| {
+        let mut records = draw_flows(create_ping, "45.16.0.0/20", 10_000, 100, rng);
+        records.retain(
+            |it| matches!(it.src_addr, IpAddr::V4(source) if source.octets()[3] % 255 != 0),
+        );
+        records
+    });
+    assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
+}
+
+#[test]
+#[should_panic(expected = "bots are missed")]
+fn bots_with_larger_bursts_are_listed_beside_spoofed_bursts_from_their_range() {
+    use rand::Rng;
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    run_idle_epochs(&mut member, 12);
+    let range = parse_prefix("45.7.0.0/16");
+    let bots = BTreeSet::from_iter((0..500).map(|_| draw_address(range, &mut rng)));
+    for index in 0..6 {
+        let forged = Vec::from_iter((0..10_000).map(|_| (draw_address(range, &mut rng), 10)));
+        let sources = forged.into_iter().chain(bots.iter().map(|&bot| (bot, 30)));
+        let records = Vec::from_iter(sources.map(|(source, mean_samples)| {
+            let packets = (0..100 * mean_samples).filter(|_| rng.random_ratio(1, 100)).count();
+            FlowRecord {
+                src_port: Some(rng.random_range(32_768..60_000)),
+                packets: Some(packets.max(1) as u64),
+                bytes: Some(40 * packets.max(1) as u64),
+                duration_millis: Some(200),
+                sampling_interval: NonZeroU32::new(100),
+                ..create_syn(source, [198, 18, 1, 1].into(), 80)
+            }
+        }));
+        let hosts = list_hosts(&run_records(&mut member, records));
+        let bot_count = bots.iter().filter(|bot| hosts.contains(&bot.to_string())).count();
+        assert!(index == 0 || bot_count >= 450, "bots are missed: index={index} count={bot_count}");
+    }
+}

@@ -262,3 +262,18 @@ fn long_flow_beside_a_reflection_on_an_unknown_port_adds_no_direct_flood() {
         assert_eq!(Vec::from_iter(rates.keys()), [&Vector::UdpReflection], "index={index}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the alert outlasts the flood")]
+fn alert_of_a_varying_flood_ends_during_a_daily_rise() {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    for index in 0..135_u64 {
+        let phase = (index as f64 - 40.0) * std::f64::consts::TAU / 30.0;
+        let flood_rate = (420_000.0 + 150_000.0 * phase.sin()) as u64;
+        let rate = 150_000 + 5000 * index.saturating_sub(20);
+        let rate = rate + flood_rate * u64::from((40..110).contains(&index));
+        let rates =
+            run_records(&mut member, create_region_traffic(rate, &mut rng)).activity.flood_rates;
+        assert!(index < 130 || rates.is_empty(), "the alert outlasts the flood: index={index}");
+    }
+}
