@@ -5,3 +5,6 @@
 - **Cause:** the Raft log still had the contradicted head, so the group could adopt no entry.
 - **Fix:** the runbook also runs `recovery restore` on those nodes. The finder's control did that, and the group was healthy after 4 s.
 - **Test:** none in the project.
+
+The same model found that a separate collector keeps a version that the contradicted results recorded, and refuses all later ones. The runbook now deletes its stored history, which that model tested.
+It also found that a node which is added after its group has moved needs the current `[voters]`, which the guide now says.
