@@ -6,6 +6,6 @@
 - **Fix:** the intake names the last epoch that was skipped, or in which a collector began to lose records. A flood whose hold has such an epoch is held for one more of its own exports, and ends with the mark. The store keeps that length for the next process.
 - **Rejected:** a whole further window for every flood. It delays the resolution of pages for routers with short timeouts, for no gain. Marking every partial epoch would mark all floods while one collector is down.
 - **Failed attempt:** only losses after the epoch of the last records. An independent model restarted the collector in that epoch.
-- **Not fixed:** with deltas that keep their flow's start, the detector missed a flood of 110,000 packets a second in the second export after a restart too, in two runs on real processes. The cause is unknown. In one, the first export renewed the alert at half the rate, so the end had no mark. `flood_outlasts_two_missed_exports_after_a_restart` is the expected failure for the events.
+- **Later:** [two missed exports](restart-hides-two-exports.md) needed a longer hold.
 - **Cost:** such an end is up to 50 s later.
 - **Test:** `flood_accuracy::flood_outlasts_one_missed_export_and_only_then_ends_with_the_mark` in the `gateway` tests.

@@ -23,6 +23,9 @@ const MAX_EXPORT_DELAY_MILLIS: u64 = 2000;
 /// In multiples of the flow's mean time between packets.
 const MAX_PACKET_GAPS: u64 = 3;
 
+/// Records with the same start that end and arrive this far apart are of different active timeouts.
+const MIN_PERIOD_MILLIS: u64 = 9000;
+
 /// The latest record of a flow.
 #[derive(Clone, Copy)]
 struct Flow {
@@ -116,15 +119,28 @@ impl DurationTable {
                 || flow.is_active && exporter.start_reset_balance <= 0
                 || flow.is_repeated && stated_millis > LONG_FLOW_MILLIS
         };
+        let is_active_for = |duration_millis: u32| {
+            let packet_gap_millis = u64::from(duration_millis) / packets.max(1);
+            export_unix_millis.saturating_sub(end_unix_millis)
+                <= MAX_EXPORT_DELAY_MILLIS + MAX_PACKET_GAPS * packet_gap_millis
+        };
+        // If the flow's earlier records are unknown, as after a restart, its `period_millis` is its age.
+        let is_first_period = |flow: &Flow, elapsed_millis| {
+            !flow.is_repeated
+                && flow.period_millis > LONG_FLOW_MILLIS
+                && end_unix_millis >= flow.end_unix_millis.saturating_add(MIN_PERIOD_MILLIS)
+                && arrival_unix_millis >= flow.arrival_unix_millis.saturating_add(MIN_PERIOD_MILLIS)
+                && is_active_for(elapsed_millis)
+        };
         let duration_millis = (continued.filter(may_continue).zip(elapsed_millis))
             .filter(|(flow, _)| packets <= MAX_PACKET_RATIO * u64::from(flow.packets))
             .map_or(stated_millis, |(flow, elapsed)| {
-                elapsed.max(flow.period_millis).min(stated_millis)
+                let min_millis =
+                    if is_first_period(&flow, elapsed) { 0 } else { flow.period_millis };
+                elapsed.max(min_millis).min(stated_millis)
             });
         self.has_continuations |= is_later_export && stated_millis != duration_millis;
-        let packet_gap_millis = u64::from(duration_millis) / packets.max(1);
-        let is_active = export_unix_millis.saturating_sub(end_unix_millis)
-            <= MAX_EXPORT_DELAY_MILLIS + MAX_PACKET_GAPS * packet_gap_millis;
+        let is_active = is_active_for(duration_millis);
         let exporter_age_millis = exporter.measure_age_millis(arrival_unix_millis);
         record.predates_exporter =
             duration_millis < stated_millis && u64::from(stated_millis) > exporter_age_millis;

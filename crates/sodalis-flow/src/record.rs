@@ -75,7 +75,7 @@ pub struct FlowRecord {
     #[serde(skip)]
     pub forward_direction: Option<Direction>,
     /// Whether it is a delta with its flow's start time, which precedes the exporter's first datagram.
-    /// The flow's first two records were then spread over its whole age, and showed too low a rate.
+    /// The flow's first record, and at times its second, was then spread over its whole age.
     #[serde(skip)]
     pub predates_exporter: bool,
 }

@@ -58,6 +58,32 @@ fn parallel_record_of_another_class_of_service_is_no_continuation() {
 }
 
 #[test]
+fn delta_of_a_flow_that_is_older_than_the_decoder_has_its_rate_from_the_second_record_on() {
+    for (timeout, age) in [(10, 80), (30, 90), (60, 120), (60, 540), (60, 86_400), (300, 900)] {
+        let mut decoder = TestDecoder::create_for_member();
+        let durations = [age, age + timeout, age + 2 * timeout].map(|end| {
+            list_rates(&decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 300, 0, end))))[0]
+                .1
+        });
+        assert_eq!(durations.map(u64::from), [age, timeout, timeout]);
+    }
+}
+
+#[test]
+fn parallel_record_at_a_long_active_timeout_is_no_continuation() {
+    // The second record ends later, arrives later, or is exported for inactivity.
+    for (first_end, end, arrival) in
+        [(1799, 1800, 1802), (1780, 1800, 1783 + 32), (1799, 1799, 1815)]
+    {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder.decode_at(first_end, &encode_flow(&create_fields(DELTA, 900_000, 0, first_end)));
+        let records =
+            decoder.decode_at(arrival, &encode_flow(&create_fields(DELTA, 900_000, 0, end)));
+        assert!(list_rates(&records)[0].1 >= first_end as u32, "end={end}, arrival={arrival}");
+    }
+}
+
+#[test]
 fn parallel_record_of_a_similar_size_is_no_continuation() {
     let mut decoder = TestDecoder::create_for_member();
     decoder.decode_at(45, &encode_flow(&create_fields(DELTA, 15_000, 0, 30)));

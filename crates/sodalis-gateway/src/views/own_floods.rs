@@ -82,8 +82,8 @@ struct FloodTable {
     feed_epochs: BTreeMap<u64, Epoch>,
     /// The hashes of the latest address spaces. A feed's ID is the XOR of one with its exporter's hash.
     space_hashes: VecDeque<u64>,
-    /// Records that follow a flood's `last_seen` by this much or more belong to another flood.
-    max_gap: SignedDuration,
+    /// Of the last evidence.
+    limits: InterruptionLimits,
     /// Their [`OwnFloodUpdate::export_epoch_count`].
     inherited_export_epoch_count: Option<u64>,
     /// An inherited flood that was last seen before this time has ended, unless this process has it.
@@ -117,8 +117,33 @@ struct OngoingFlood {
 /// Yields each closed epoch once its floods can be announced.
 pub(super) struct FloodFollower(watch::Receiver<FloodTable>);
 
-fn is_continuation(earlier: &OwnFlood, later: &OwnFlood, max_gap: SignedDuration) -> bool {
-    later.first_seen.duration_since(earlier.last_seen) < max_gap
+/// How long a flood may lack records after an interruption. One export may be lost, and the next may
+/// lack the earlier one that gives its rate.
+#[derive(Clone, Copy, Default)]
+struct InterruptionLimits {
+    window_count: u64,
+    epoch_seconds: u64,
+}
+
+impl InterruptionLimits {
+    /// Returns for how many epochs a flood is held after its last records.
+    fn get_hold_count(self, export_epoch_count: u64) -> u64 {
+        let export_count = export_epoch_count.min(self.window_count);
+        (self.window_count + END_EPOCH_COUNT + export_count.saturating_sub(1))
+            .max(3 * export_count + 1)
+    }
+
+    fn is_continuation(
+        self,
+        earlier: &OwnFlood,
+        later: &OwnFlood,
+        export_epoch_count: u64,
+    ) -> bool {
+        let export_count = export_epoch_count.min(self.window_count);
+        let gap_count = (self.window_count + END_EPOCH_COUNT).max(2 * export_count + 1);
+        later.first_seen.duration_since(earlier.last_seen)
+            < SignedDuration::from_secs((gap_count * self.epoch_seconds) as i64)
+    }
 }
 
 impl FloodTable {
@@ -137,18 +162,14 @@ impl FloodTable {
         let window_count = u64::from(rules.flood_window_seconds) / timing.epoch_seconds;
         // A restart loses the flood window, and an exporter may report a long flow only once in it.
         let has_whole_window = elapsed_count >= window_count + END_EPOCH_COUNT;
-        // After an interruption, one export may be lost, or lack the earlier one that gives its rate.
-        let get_interrupted_hold = |export_epoch_count: u64| {
-            window_count + END_EPOCH_COUNT + export_epoch_count.min(window_count).saturating_sub(1)
-        };
-        let hold_count = get_interrupted_hold(self.inherited_export_epoch_count.unwrap_or(0));
+        let limits = InterruptionLimits { window_count, epoch_seconds: timing.epoch_seconds };
+        self.limits = limits;
+        let hold_count = limits.get_hold_count(self.inherited_export_epoch_count.unwrap_or(0));
         let first_held_epoch = Epoch((epoch + 1).0.saturating_sub(hold_count));
         self.inheritance_limit = has_whole_window.then(|| match elapsed_count < hold_count {
             true => convert_to_timestamp(timing.get_close_millis(first_held_epoch)),
             false => Timestamp::MAX,
         });
-        let gap_seconds = (window_count + END_EPOCH_COUNT) * timing.epoch_seconds;
-        self.max_gap = SignedDuration::from_secs(gap_seconds as i64);
         self.feed_epochs.extend(evidence.feeds.keys().map(|&feed| (feed, epoch)));
         self.feed_epochs
             .retain(|_, last| epoch.0.abs_diff(last.0) < window_count + END_EPOCH_COUNT);
@@ -175,7 +196,7 @@ impl FloodTable {
             };
             if let Some(earlier) = self.ongoing.get(&flood.get_key())
                 && is_interrupted(earlier)
-                && !is_continuation(&earlier.flood, &flood, self.max_gap)
+                && !limits.is_continuation(&earlier.flood, &flood, earlier.export_epoch_count)
             {
                 self.ended.push_back((earlier.flood, true));
                 self.ongoing.remove(&flood.get_key());
@@ -204,7 +225,7 @@ impl FloodTable {
             epoch.0.abs_diff(it.listed_epoch.0) >= END_EPOCH_COUNT
                 && (!is_interrupted(it)
                     || epoch.0.abs_diff(it.last_records.0.0)
-                        >= get_interrupted_hold(it.export_epoch_count))
+                        >= limits.get_hold_count(it.export_epoch_count))
         };
         let ended = Vec::from_iter(self.ongoing.extract_if(.., |_, ongoing| has_ended(ongoing)));
         let ended = Vec::from_iter(ended.into_iter().map(|(_, ongoing)| {
@@ -257,8 +278,8 @@ impl FloodTable {
                 None if Some(earlier.last_seen) >= self.inheritance_limit => return true,
                 // Release 0.4.0 stores neither that count, nor any `last_seen` but the first.
                 Some(flood)
-                    if self.inherited_export_epoch_count.is_none()
-                        || is_continuation(earlier, flood, self.max_gap) =>
+                    if (self.inherited_export_epoch_count)
+                        .is_none_or(|count| self.limits.is_continuation(earlier, flood, count)) =>
                 {
                     *flood = flood.merge_earlier(earlier);
                 }
@@ -427,8 +448,8 @@ mod tests {
 
     use super::*;
 
-    fn close_epoch(table: &mut FloodTable, epoch: u64, packet_rates: &[u64]) {
-        let create_destination = |&packets_per_second: &u64| FloodedDestination {
+    fn create_destination(epoch: u64, packets_per_second: u64) -> FloodedDestination {
+        FloodedDestination {
             prefix: "198.18.0.0/24".parse().unwrap(),
             vector: Vector::Ntp,
             packets_per_second,
@@ -436,18 +457,26 @@ mod tests {
             spoofed: false,
             last_epoch: Epoch(epoch),
             flow_epochs: [Epoch(epoch); 2],
-        };
-        let evidence = Evidence {
-            flooded_destinations: packet_rates.iter().map(create_destination).collect(),
-            flood_totals: FloodTotals { packets_per_second: 3, bits_per_second: 3000 },
-            ..Evidence::default()
-        };
+        }
+    }
+
+    fn add_default_evidence(table: &mut FloodTable, epoch: u64, evidence: &Evidence) {
         table.add_evidence(
             Epoch(epoch),
-            &evidence,
+            evidence,
             Timing::default(),
             &DetectionSettings::default(),
         );
+    }
+
+    fn close_epoch(table: &mut FloodTable, epoch: u64, packet_rates: &[u64]) {
+        let destinations = packet_rates.iter().map(|&rate| create_destination(epoch, rate));
+        let evidence = Evidence {
+            flooded_destinations: destinations.collect(),
+            flood_totals: FloodTotals { packets_per_second: 3, bits_per_second: 3000 },
+            ..Evidence::default()
+        };
+        add_default_evidence(table, epoch, &evidence);
     }
 
     #[test]
@@ -493,13 +522,8 @@ mod tests {
         let mut table = FloodTable::default();
         for epoch in 100..=108 {
             let destination = FloodedDestination {
-                prefix: "198.18.0.0/24".parse().unwrap(),
-                vector: Vector::Ntp,
-                packets_per_second: 150_000,
-                bits_per_second: 150_000_000,
-                spoofed: false,
                 last_epoch: Epoch(epoch.min(101)),
-                flow_epochs: [Epoch(100); 2],
+                ..create_destination(100, 150_000)
             };
             let packets = [1_500_000.0, 30_000.0].get(epoch as usize - 100);
             let evidence = Evidence {
@@ -507,12 +531,7 @@ mod tests {
                 feeds: packets.map(|&packets| (7, packets)).into_iter().collect(),
                 ..Evidence::default()
             };
-            table.add_evidence(
-                Epoch(epoch),
-                &evidence,
-                Timing::default(),
-                &DetectionSettings::default(),
-            );
+            add_default_evidence(&mut table, epoch, &evidence);
         }
         assert_eq!(Vec::from_iter(table.ended.iter().map(|&(_, is_marked)| is_marked)), [true]);
     }

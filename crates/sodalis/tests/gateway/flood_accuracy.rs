@@ -452,20 +452,24 @@ fn each_of_over_1000_floods_starts_and_ends_once() {
     }
 }
 
-/// With deltas that keep their flow's start, the detector can miss two exports after a restart.
+/// One export is lost during the restart, and the next has no rate, because it has running totals or
+/// deltas that keep their flow's start.
 #[test]
-#[should_panic(expected = "the flood is announced again")]
 fn flood_outlasts_two_missed_exports_after_a_restart() {
-    let mut gateway = TestGateway::start_gateway("");
-    let floods = [0..6, 18..24]
-        .map(|indices| SentFlood { is_single_export: true, ..SentFlood::new([1, 1], indices) });
-    for index in 0..24 + FLOOD_WINDOW_EPOCH_COUNT + 2 {
-        if index == 7 {
-            wait_for_flood_events(&gateway, 1);
-            gateway = gateway.restart_gateway("");
+    for is_collector_restart in [false, true] {
+        let mut gateway = TestGateway::start_gateway("");
+        let floods = [0..6, 18..24]
+            .map(|indices| SentFlood { is_single_export: true, ..SentFlood::new([1, 1], indices) });
+        for index in 0..24 + FLOOD_WINDOW_EPOCH_COUNT + 2 {
+            if index == 11 && is_collector_restart {
+                gateway.intake.record_loss(FIRST_EPOCH + index, LossCause::CollectorStarted);
+            } else if index == 7 && !is_collector_restart {
+                wait_for_flood_events(&gateway, 1);
+                gateway = gateway.restart_gateway("");
+            }
+            run_epoch(&gateway, &floods, index);
         }
-        run_epoch(&gateway, &floods, index);
+        let end = wait_for_flood_events(&gateway, 2).remove(1);
+        assert_eq!(end.get("flows_stopped"), None, "the flood is announced again");
     }
-    let end = wait_for_flood_events(&gateway, 2).remove(1);
-    assert_eq!(end.get("flows_stopped"), None, "the flood is announced again");
 }
