@@ -56,6 +56,7 @@ tests:
       - { series: sodalis_gateway_own_floods, values: 1x10 }
       - { series: sodalis_gateway_late_sketches_total, values: 0+1x10 }
       - { series: 'sodalis_gateway_problem{kind="disk_failing"}', values: 1x10 }
+      - { series: 'sodalis_gateway_problem{kind="store_damaged"}', values: 1x10 }
       - { series: sodalis_history_errors_total, values: 0+1x10 }
       - { series: sodalis_blocklist_failed_updates_total, values: 0+1x10 }
       - { series: sodalis_blocklist_omitted_entries, values: 9x10 }
@@ -76,7 +77,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{ value: 26 }]
+        exp_samples: [{ value: 27 }]
   - name: an exporter that sends only templates is silent
     interval: 1m
     input_series:

@@ -101,6 +101,10 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The gateway cannot write to its data directory" }
+      - alert: SodalisStoreDamaged
+        expr: sodalis_gateway_problem{kind="store_damaged"} == 1
+        labels: { severity: warning }
+        annotations: { summary: "The gateway's store was corrupt, and may lack events, history and trends" }
       - alert: SodalisBlocklistUpdateFailing
         expr: increase(sodalis_blocklist_failed_updates_total[5m]) > 0
         labels: { severity: warning }

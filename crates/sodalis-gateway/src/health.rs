@@ -55,6 +55,8 @@ pub(super) struct ResultHealth {
     pub awaited_epochs: BTreeMap<&'static str, Epoch>,
     /// Set at the start, if the blocklist is enforced without `root_zone_file`.
     pub root_zone_warning: Option<String>,
+    /// Set while the data directory has a store that was corrupt.
+    pub store_warning: Option<String>,
 }
 
 impl Gateway {
@@ -138,9 +140,10 @@ impl Gateway {
         (last_epoch + 1).0.saturating_sub(first_epoch.max(self.get_start_epoch() + 1).0)
     }
 
-    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 16] {
+    fn run_checks(&self, intake: &Intake) -> [(&'static str, Finding); 17] {
         let is_absent = self.result_health.lock().is_absent;
         let root_zone_warning = self.result_health.lock().root_zone_warning.clone();
+        let store_warning = self.result_health.lock().store_warning.clone();
         let contradiction = self.ledger.get_contradiction();
         let absence = "the newest result lacks this member; /v1/submissions/{epoch} has the cause";
         [
@@ -158,6 +161,7 @@ impl Gateway {
             ("member_absent", is_absent.then(|| (absence.to_owned(), false))),
             ("sources_out_of_scope", self.check_scope()),
             ("disk_failing", self.check_disk()),
+            ("store_damaged", store_warning.map(|message| (message, false))),
             ("ledger_contradicted", contradiction.map(|message| (message, true))),
             ("root_zone_missing", root_zone_warning.map(|message| (message, false))),
         ]

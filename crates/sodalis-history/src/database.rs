@@ -21,6 +21,7 @@ use crate::tables::{
 };
 
 pub(crate) const PATH: &str = "events-v1.redb";
+pub(crate) const CORRUPT_PATH: &str = "events-v1.redb.corrupt";
 pub(crate) const COMMIT_COUNT_KEY: &str = "commit count";
 
 pub(crate) struct Database {
@@ -109,13 +110,13 @@ impl Database {
         self.install_replacement(&[SALVAGED_PATH, SNAPSHOT_FILE])?;
         let database = match self.open_file() {
             Err(error) if is_database_corruption(&error) => {
-                tracing::error!(%error, "{PATH} is corrupt; moving it to {PATH}.corrupt");
+                tracing::error!(%error, "{PATH} is corrupt; moving it to {CORRUPT_PATH}");
                 let epochs = self.get_ledger_epochs.get().map(|get| get()).unwrap_or_default();
                 salvage_database(&*self.disk, self.timing, self.retention, epochs).context(
                     "it is corrupt, and its intact rows cannot be copied; free as much disk space \
                      as it has, or move it away to discard them",
                 )?;
-                self.disk.rename_file(PATH, &format!("{PATH}.corrupt"))?;
+                self.disk.rename_file(PATH, CORRUPT_PATH)?;
                 self.disk.sync_path("")?;
                 self.install_replacement(&[SALVAGED_PATH])?;
                 self.open_file()?

@@ -19,6 +19,7 @@ use crate::addresses::DueSegment;
 use crate::database::Database;
 use crate::events::Tracker;
 use crate::tables::{CREATION_TIME_KEY, read_metadata, write_metadata};
+use crate::trends::CountedEpochs;
 use crate::updates::{EpochUpdate, ListUpdate};
 use crate::{
     AddressIndex, EventId, EventLog, OwnFlood, OwnFloodUpdate, OwnReports, Trends, snapshot,
@@ -64,6 +65,14 @@ pub struct Update<'a> {
     pub list: Option<ListUpdate<'a>>,
 }
 
+/// What one epoch changes in the address history and the trends.
+struct HistoryUpdate<'a> {
+    epoch: EpochUpdate<'a>,
+    /// The earlier epochs, if they must be stored first.
+    segment: Option<DueSegment>,
+    counted: CountedEpochs,
+}
+
 impl Position {
     fn new(Tracker { progress, .. }: &Tracker, generation: u64) -> Self {
         Self {
@@ -77,6 +86,9 @@ impl Position {
 impl Store {
     /// In the data directory. The name dates from when the file had only the events.
     pub const FILE_NAME: &str = crate::database::PATH;
+
+    /// Has the last file that was corrupt.
+    pub const CORRUPT_FILE_NAME: &str = crate::database::CORRUPT_PATH;
 
     pub fn new(disk: Arc<dyn Disk>, timing: Timing, retention: Duration) -> Self {
         let database = Arc::new(Database::new(disk, timing, retention));
@@ -125,19 +137,13 @@ impl Store {
         self.use_tracker(|tracker, _| {
             epoch.inspect(|epoch| tracker.record_epoch(epoch, self.timing, time));
             list.inspect(|list| tracker.record_list(list, time));
-            let history_epoch = epoch.filter(|epoch| self.addresses.is_next_epoch(epoch));
-            let segment =
-                history_epoch.map_or(Ok(None), |it| self.addresses.find_due_segment(&it))?;
-            if tracker.has_changes() || segment.is_some() {
+            let history = epoch.map_or(Ok(None), |epoch| self.prepare_history(epoch))?;
+            if tracker.has_changes() || history.is_some() {
                 let retention_start = time.checked_sub(self.retention).unwrap_or(Timestamp::MIN);
-                self.commit_in_generation(generation, |transaction| {
-                    segment
-                        .iter()
-                        .try_for_each(|segment| self.write_history(segment, transaction))?;
+                self.commit_history(generation, history, |transaction| {
                     tracker.write_changes(transaction, retention_start)
                 })?;
             }
-            history_epoch.inspect(|epoch| self.extend_history(epoch, segment.is_some()));
             if list.is_some_and(|list| list.past_time.is_none()) {
                 // No replacement can begin while a snapshot is open.
                 self.database.read_snapshot(|_| {
@@ -171,16 +177,20 @@ impl Store {
 
     /// Adds `epoch` to only the address history and the trends, which lag after a start.
     pub fn index_epoch(&self, generation: u64, epoch: &EpochUpdate) -> Result<()> {
-        let _writer = self.writer.lock();
+        let writer = self.writer.lock();
         self.check_generation(generation)?;
-        if self.addresses.is_next_epoch(epoch) {
-            let segment = self.addresses.find_due_segment(epoch)?;
-            if let Some(segment) = &segment {
-                self.commit_in_generation(generation, |transaction| {
-                    self.write_history(segment, transaction)
-                })?;
-            }
-            self.extend_history(epoch, segment.is_some());
+        let Some(history) = self.prepare_history(*epoch)? else { return Ok(()) };
+        if history.segment.is_some() {
+            return self.commit_history(generation, Some(history), |_| Ok(()));
+        }
+        self.extend_history(history);
+        let end_epoch =
+            writer.tracker.as_ref().and_then(|(_, tracker)| tracker.progress.next_epoch);
+        // Readers get the trends from now on, also with a full disk. The next update repeats the write.
+        if end_epoch == Some(epoch.epoch + 1)
+            && let Err(error) = self.commit_history(generation, None, |_| Ok(()))
+        {
+            tracing::warn!("cannot store the newest trends: {error:#}");
         }
         Ok(())
     }
@@ -189,7 +199,7 @@ impl Store {
     pub fn save_history(&self, generation: u64) -> Result<()> {
         let _writer = self.writer.lock();
         if let Some(segment) = self.addresses.create_segment()? {
-            self.commit_in_generation(generation, |it| self.write_history(&segment, it))?;
+            self.commit_history(generation, None, |it| self.write_history(&segment, it))?;
             self.discard_stored_history();
         }
         Ok(())
@@ -276,13 +286,42 @@ impl Store {
         self.trends.write_pending_totals(transaction)
     }
 
-    /// `is_stored` is whether [`Self::write_history`] has just stored all earlier epochs.
-    fn extend_history(&self, epoch: &EpochUpdate, is_stored: bool) {
-        if is_stored {
+    /// Returns `None` unless the address history and the trends continue with `epoch`.
+    fn prepare_history<'a>(&self, epoch: EpochUpdate<'a>) -> Result<Option<HistoryUpdate<'a>>> {
+        if !self.addresses.is_next_epoch(&epoch) {
+            return Ok(None);
+        }
+        let segment = self.addresses.find_due_segment(&epoch)?;
+        let counted = self.trends.count_epochs(self.addresses.get_next_epoch(), &epoch)?;
+        Ok(Some(HistoryUpdate { epoch, segment, counted }))
+    }
+
+    /// Commits `change` together with `history` and the unsaved totals of single results.
+    fn commit_history(
+        &self,
+        generation: u64,
+        history: Option<HistoryUpdate>,
+        change: impl FnOnce(&WriteTransaction) -> Result<()>,
+    ) -> Result<()> {
+        self.commit_in_generation(generation, |transaction| {
+            self.trends
+                .write_unsaved_totals(history.as_ref().map(|it| &it.counted), transaction)?;
+            let mut segments = history.iter().flat_map(|history| &history.segment);
+            segments.try_for_each(|segment| self.write_history(segment, transaction))?;
+            change(transaction)
+        })?;
+        history.into_iter().for_each(|history| self.extend_history(history));
+        self.trends.discard_unsaved_totals();
+        Ok(())
+    }
+
+    /// The `segment`, if there is one, must have been stored.
+    fn extend_history(&self, HistoryUpdate { epoch, segment, counted }: HistoryUpdate) {
+        if segment.is_some() {
             self.discard_stored_history();
         }
-        self.trends.add_epoch(epoch);
-        self.addresses.add_epoch(epoch);
+        self.trends.add_epochs(counted);
+        self.addresses.add_epoch(&epoch);
     }
 
     fn discard_stored_history(&self) {

@@ -31,7 +31,7 @@ const SEQUENCE_CHUNK_LENGTH: usize = 8192;
 /// Values by name, in JSON.
 pub const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 /// Long sequences that are extended, or replaced as a whole. By name and chunk index: [`encode_rows`].
-const SEQUENCES: TableDefinition<(&str, u32), &[u8]> = TableDefinition::new("sequences");
+pub const SEQUENCES: TableDefinition<SequenceKey, &[u8]> = TableDefinition::new("sequences");
 /// Events with consecutive ids. By the last id: the first id, the time in Unix milliseconds, and
 /// the compressed JSON lines.
 pub const BATCHES: TableDefinition<EventId, (EventId, i64, &[u8])> =
@@ -52,6 +52,7 @@ pub const TREND_BLOCKS: TableDefinition<TrendKey, &[u8]> = TableDefinition::new(
 /// The last known name of each AS in the trends.
 pub const AS_NAMES: TableDefinition<u32, &str> = TableDefinition::new("as_names");
 
+pub type SequenceKey = (&'static str, u32);
 /// The hours of a step, the number of steps since 1970, and the block's last subject.
 pub type TrendKey = (u8, u32, u64);
 

@@ -1,10 +1,13 @@
 //! Recognizes an old disk, so that webhooks and readers by time can be told to start again. Event
 //! ids, and readers that resume after an id, do not depend on it.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::ops::Range;
+use std::time::Duration;
 
 use jiff::Timestamp;
-use sodalis_history::EventId;
+use sodalis_history::{EventId, Store};
 use sodalis_protocol::Epoch;
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::ledger::Status;
@@ -12,6 +15,8 @@ use sodalis_protocol::ledger::Status;
 use super::MaterializedViews;
 use crate::Gateway;
 use crate::results::{EntryCursor, LEDGER_RETRY_DELAY};
+
+const CORRUPT_FILE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns to how many published epochs a process that stops may have contributed without recording
 /// them: those that still await their result, and one that it was recording.
@@ -29,6 +34,26 @@ impl MaterializedViews {
         let watermark = self.event_watermark.clone();
         let job = move || append().inspect(|&last_id| watermark.advance_id(last_id));
         self.events.announce_last_id(self.retry_storage_job(operation, job).await);
+    }
+
+    /// Reports a problem until the operator removes the corrupt store, if there is one.
+    pub(super) async fn report_corrupt_store(&self) -> Infallible {
+        let (host, name) = (&self.gateway.host, Store::CORRUPT_FILE_NAME);
+        loop {
+            let disk = host.get_disk();
+            let exists = host.run_blocking(move || disk.read_file_size(name).is_ok()).await;
+            self.gateway.result_health.lock().store_warning = exists.then(|| {
+                format!(
+                    "{} was corrupt, and may lack events, history and trends that only a backup has; \
+                     delete {name} in the data directory to end this report",
+                    Store::FILE_NAME
+                )
+            });
+            if !exists {
+                return pending().await;
+            }
+            tokio::time::sleep(CORRUPT_FILE_CHECK_INTERVAL).await;
+        }
     }
 
     /// Records a loss of events if the store, which ends before `next_epoch`, seems to be an old one.

@@ -93,6 +93,7 @@ impl MaterializedViews {
                 () = self.store.wait_for_replacement(generation) => {}
                 never = self.follow_blocklist(generation) => return never,
                 never = self.save_expiring_history(generation) => return never,
+                never = self.report_corrupt_store() => return never,
             }
             self.is_history_loaded.send_replace(false);
             self.events.set_current(false);

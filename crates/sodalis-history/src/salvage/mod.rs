@@ -23,7 +23,7 @@ use crate::tables::{
     ADDRESS_BLOCKS, ALL_TABLES, CACHE_BYTES, CREATION_TIME_KEY, FORMAT_KEY, FORMAT_VERSION,
     METADATA, TrendKey, UntypedTable, write_metadata,
 };
-use crate::trends::repair_totals;
+use crate::trends::{is_among_epoch_totals, repair_totals};
 
 /// The complete result of [`salvage_database`].
 pub(crate) const SALVAGED_PATH: &str = "events-v1.redb.salvaged";
@@ -137,8 +137,9 @@ fn repair_tables(
     ledger_epochs: Range<Epoch>,
 ) -> Result<()> {
     // A recorded loss makes the bans and the MISP feed consult the address history.
-    let [metadata, sequences, batches, compacted_batches, _bans, addresses, trends, _as_names] =
+    let [metadata, mut sequences, batches, compacted_batches, _bans, addresses, trends, _as_names] =
         gaps;
+    sequences.retain(|gap| !is_among_epoch_totals(gap));
     let mut transaction = database.begin_write()?;
     transaction.set_two_phase_commit(true);
     if [&metadata, &sequences, &batches, &compacted_batches].iter().any(|gaps| !gaps.is_empty()) {

@@ -148,9 +148,7 @@ fn back_up_store(store: &Store, disk: &SystemDisk) -> PreviousSnapshot {
     save_snapshot(&stream[..], disk).unwrap()
 }
 
-/// A known issue. The totals of an hour do not say which of its epochs they include.
 #[test]
-#[should_panic(expected = "the hour lacks an epoch")]
 fn backup_adds_the_two_parts_of_an_hour_in_which_the_gateway_has_lost_its_store() {
     let [original, replacement, backup] = [(); 3].map(|()| TempDir::new().unwrap());
     let disk = SystemDisk::open_directory(backup.path()).unwrap();
@@ -163,6 +161,88 @@ fn backup_adds_the_two_parts_of_an_hour_in_which_the_gateway_has_lost_its_store(
     let trends = open_store(&backup).trends;
     let series = trends.read_series(Subject::ALL_SOURCES, start..end, Some(Step::Hour), end);
     assert_eq!(series.unwrap().points[0].published_epochs, 2, "the hour lacks an epoch");
+}
+
+/// Applies the epochs at `offsets` as a running gateway does. Each has as many sources as its offset.
+fn apply_epochs(store: &Store, offsets: std::ops::Range<u64>, is_available: impl Fn(u64) -> bool) {
+    for offset in offsets {
+        let sources = create_sources(offset, Attributes::default());
+        let mut update = create_epoch_update(Epoch(FIRST_EPOCH + offset), &sources);
+        update.expected_epoch = Epoch(0);
+        if !is_available(offset) {
+            update.findings = EpochFindings::Unavailable;
+        }
+        let time = get_time(FIRST_EPOCH + offset);
+        store
+            .apply_update(Update { generation: 0, time, epoch: Some(update), list: None })
+            .unwrap();
+    }
+}
+
+/// Checks that the first hour and the first day have exactly the epochs at `offsets`.
+fn check_totals(store: &Store, offsets: impl Iterator<Item = u64> + Clone) {
+    let (start, end) = (get_time(FIRST_EPOCH), get_time(FIRST_EPOCH + EPOCHS_PER_HOUR));
+    for step in [Step::Hour, Step::Day] {
+        let series = store.trends.read_series(Subject::ALL_SOURCES, start..end, Some(step), end);
+        let Point { published_epochs, totals, .. } = series.unwrap().points[0];
+        let expected = (offsets.clone().count() as u64, offsets.clone().sum());
+        assert_eq!((published_epochs, totals.releases), expected, "{step:?}");
+    }
+}
+
+#[test]
+fn trends_keep_the_results_that_a_damaged_ledger_has_lost() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    apply_epochs(&store, 0..5, |_| true);
+    store.save_history(0).unwrap();
+    apply_epochs(&store, 5..20, |_| true);
+    drop(store);
+    // The ledger has lost the entries before 10, and later findings.
+    for end_offset in [22, 24, 26] {
+        let store = open_store(&directory);
+        apply_epochs(&store, 10..end_offset, |offset| ![12, 19].contains(&offset));
+        check_totals(&store, 0..end_offset);
+        if end_offset == 24 {
+            store.save_history(0).unwrap();
+        }
+    }
+}
+
+#[test]
+fn backups_unite_the_parts_of_an_hour_wherever_the_new_store_starts() {
+    for first_offset in [5, 10, 12, 15, 18] {
+        let [original, replacement, backup] = [(); 3].map(|()| TempDir::new().unwrap());
+        let disk = SystemDisk::open_directory(backup.path()).unwrap();
+        let store = open_store(&original);
+        apply_epochs(&store, 0..10, |_| true);
+        store.save_history(0).unwrap();
+        apply_epochs(&store, 10..15, |_| true);
+        back_up_store(&store, &disk);
+        // Each backup follows a restart.
+        for offsets in [first_offset..20, 20..22, 22..60] {
+            let store = open_store(&replacement);
+            apply_epochs(&store, offsets, |_| true);
+            store.save_history(0).unwrap();
+            back_up_store(&store, &disk);
+        }
+        check_totals(&open_store(&backup), (0..60).filter(|it| !(15..first_offset).contains(it)));
+    }
+}
+
+#[test]
+fn only_an_hour_that_lacks_results_keeps_the_totals_of_single_ones() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    for epoch in FIRST_EPOCH + 350..FIRST_EPOCH + 3 * EPOCHS_PER_HOUR {
+        add_epoch(&store, epoch, &[], &Activity::default());
+    }
+    store.save_history(0).unwrap();
+    let rows = store.database.read_snapshot(|snapshot| {
+        crate::tables::read_sequence::<(Epoch, u32, Vec<[u64; 3]>)>(snapshot, "totals by epoch")
+    });
+    let offsets = rows.unwrap().into_iter().map(|row| row.0.0 - FIRST_EPOCH);
+    assert_eq!(Vec::from_iter(offsets), Vec::from_iter(350..EPOCHS_PER_HOUR));
 }
 
 #[test]

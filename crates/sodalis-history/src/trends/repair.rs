@@ -78,6 +78,6 @@ pub(crate) fn repair_totals(
 }
 
 /// Returns the first epoch that starts in `hour`.
-fn find_first_epoch(hour: u32, timing: Timing) -> Epoch {
+pub(super) fn find_first_epoch(hour: u32, timing: Timing) -> Epoch {
     Epoch((u64::from(hour) * HOUR_MILLIS).div_ceil(timing.get_epoch_millis()))
 }

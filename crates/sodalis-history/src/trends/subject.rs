@@ -92,6 +92,15 @@ pub struct Totals {
 }
 
 impl Totals {
+    pub(super) fn from_result(source_count: u64, peak_packets_per_second: u64) -> Self {
+        Self {
+            epochs: 1,
+            releases: source_count,
+            peak_sources: source_count,
+            peak_packets_per_second,
+        }
+    }
+
     pub(super) fn add_totals(&mut self, other: Self) {
         self.epochs += other.epochs;
         self.releases += other.releases;

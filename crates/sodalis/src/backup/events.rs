@@ -12,6 +12,9 @@ use tempfile::NamedTempFile;
 
 pub const EVENT_FILE: &str = "events.jsonl";
 
+/// The gateway deletes old events at most every 30 s, and only the start of a download has any.
+const MAX_DOWNLOAD_COUNT: usize = 3;
+
 /// Identifies an event. The time tells apart those to which two disks gave the same id.
 #[derive(Deserialize, PartialEq, PartialOrd)]
 struct EventKey {
@@ -19,9 +22,41 @@ struct EventKey {
     time: jiff::Timestamp,
 }
 
+/// Runs [`merge_events`] with the result of `open_feed`, and again if the gateway aborts that response,
+/// as it does once its retention has deleted events that were still to follow.
+pub fn download_events<R: Read>(
+    open_feed: impl Fn() -> anyhow::Result<R>,
+    output_directory: &Path,
+) -> anyhow::Result<usize> {
+    let mut damaged_count = 0;
+    let mut download = || {
+        let mut outcome = Ok(());
+        let lines = read_lines(open_feed()?);
+        let lines = lines.map_while(|line| line.map_err(|error| outcome = Err(error)).ok());
+        damaged_count += merge_events(lines, output_directory)?;
+        outcome.map_err(ureq::Error::from).context("the gateway's response ends early")
+    };
+    let mut outcome = download();
+    for _ in 1..MAX_DOWNLOAD_COUNT {
+        if outcome.as_ref().is_err_and(is_abortion) {
+            outcome = download();
+        }
+    }
+    outcome.map(|()| damaged_count)
+}
+
+fn is_abortion(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{ConnectionReset, UnexpectedEof};
+    let is_closed = |error: &io::Error| matches!(error.kind(), ConnectionReset | UnexpectedEof);
+    matches!(error.downcast_ref(), Some(ureq::Error::Io(error)) if is_closed(error))
+}
+
 /// Adds the events of `feed` that the backup lacks. Both are JSON lines in the order of their ids.
 /// Returns the number of saved lines that were missing, or that it has removed because they do not match their checksums.
-pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<usize> {
+fn merge_events(
+    feed: impl Iterator<Item = Vec<u8>>,
+    output_directory: &Path,
+) -> anyhow::Result<usize> {
     let disk = SystemDisk::open_directory(output_directory)?;
     let saved_checksums = LineChecksums::read_file(&disk)?;
     let (mut line_count, mut damaged_count) = (0, 0);
@@ -40,8 +75,7 @@ pub fn merge_events(feed: impl Read, output_directory: &Path) -> anyhow::Result<
         checksums.add_line(line);
         writer.write_all(line).and_then(|()| writer.write_all(b"\n"))
     };
-    for line in read_lines(feed) {
-        let line = line.context("the gateway's response ends early")?;
+    for line in feed {
         let key: EventKey = serde_json::from_slice(&line).context("an event is malformed")?;
         let mut is_saved = false;
         while let Some(saved_line) = saved_lines.next_if(|saved_line| {
@@ -78,10 +112,51 @@ mod tests {
         keys.iter().map(format_event).collect()
     }
 
+    fn merge_text(feed: &str, directory: &Path) -> anyhow::Result<usize> {
+        download_events(|| Ok(feed.as_bytes()), directory)
+    }
+
+    /// Downloads from a server that sends one chunk in each response, and aborts all before `abort_count`.
+    fn download_chunks(
+        chunks: &[String],
+        abort_count: usize,
+        directory: &Path,
+    ) -> anyhow::Result<usize> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (url, chunks) = (format!("http://{}", listener.local_addr().unwrap()), chunks.to_vec());
+        std::thread::spawn(move || {
+            for (index, (chunk, stream)) in chunks.iter().zip(listener.incoming()).enumerate() {
+                let mut stream = stream.unwrap();
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+                let end = if index < abort_count { "" } else { "0\r\n\r\n" };
+                if !chunk.is_empty() {
+                    write!(stream, "{head}{:x}\r\n{chunk}\r\n{end}", chunk.len()).unwrap();
+                }
+            }
+        });
+        let send_request = || ureq::get(&url).config().proxy(None).build().call();
+        download_events(|| Ok(send_request()?.into_body().into_reader()), directory)
+    }
+
+    #[test]
+    fn aborted_download_keeps_its_events_and_is_repeated() {
+        let directory = tempfile::tempdir().unwrap();
+        let chunks =
+            [String::new(), format_events(&[(1, 10)]) + "{\"id\":", format_events(&[(3, 11)])];
+        download_chunks(&chunks, 2, directory.path()).unwrap();
+        let chunks = [(4, 12), (5, 13), (5, 13)].map(|key| format_events(&[key]));
+        download_chunks(&chunks, 3, directory.path()).unwrap_err();
+        assert_eq!(
+            std::fs::read_to_string(directory.path().join(EVENT_FILE)).unwrap(),
+            format_events(&[(1, 10), (3, 11), (4, 12), (5, 13)])
+        );
+    }
+
     #[test]
     fn damaged_line_is_taken_from_the_gateway_again_or_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let merge = |keys| merge_events(format_events(keys).as_bytes(), directory.path()).unwrap();
+        let merge = |keys| merge_text(&format_events(keys), directory.path()).unwrap();
         let path = directory.path().join(EVENT_FILE);
         assert_eq!(merge(&[(1, 10), (2, 10), (3, 11)]), 0);
         // Release 0.4.0 has added the last line.
@@ -95,7 +170,7 @@ mod tests {
     fn missing_lines_are_counted() {
         let directory = tempfile::tempdir().unwrap();
         let feed = format_events(&[(1, 10), (2, 10), (3, 11)]);
-        let merge = || merge_events(feed.as_bytes(), directory.path()).unwrap();
+        let merge = || merge_text(&feed, directory.path()).unwrap();
         let path = directory.path().join(EVENT_FILE);
         assert_eq!(merge(), 0);
         std::fs::write(&path, format_events(&[(1, 10)])).unwrap();
@@ -107,7 +182,7 @@ mod tests {
     #[test]
     fn saved_events_survive_retention_a_new_feed_and_a_truncated_response() {
         let directory = tempfile::tempdir().unwrap();
-        let merge = |feed: &str| merge_events(feed.as_bytes(), directory.path());
+        let merge = |feed: &str| merge_text(feed, directory.path());
         merge(&format_events(&[(1, 10), (2, 10), (3, 11)])).unwrap();
         merge(&format_events(&[(1, 10), (3, 11), (4, 12)])).unwrap();
         merge(&format_events(&[(4, 20), (90, 21)])).unwrap();

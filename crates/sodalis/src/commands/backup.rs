@@ -1,5 +1,6 @@
 //! `sodalis backup`.
 
+use std::cell::Cell;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -23,7 +24,7 @@ use crate::administration::connection::{Connection, ConnectionArguments};
 use crate::administration::group_survey::GroupSurvey;
 use crate::administration::pool::fetch_proposals;
 use crate::backup::allowlist::copy_allowlist;
-use crate::backup::events::{EVENT_FILE, merge_events};
+use crate::backup::events::{EVENT_FILE, download_events};
 use crate::backup::proposals::save_proposals;
 use crate::backup::records::{copy_records, fetch_unsaved_records};
 use crate::backup::results::import_results;
@@ -164,10 +165,15 @@ impl Backup {
     }
 
     fn save_events(&self) -> anyhow::Result<()> {
-        match self.query_gateway("/v1/events") {
-            Ok(feed) => {
-                if let line_count @ 1.. = merge_events(feed.into_reader(), &self.output_directory)?
-                {
+        let has_answered = Cell::new(false);
+        let open_feed = || {
+            self.query_gateway("/v1/events")
+                .map(Body::into_reader)
+                .inspect(|_| has_answered.set(true))
+        };
+        match download_events(open_feed, &self.output_directory) {
+            Ok(line_count) => {
+                if line_count > 0 {
                     println!(
                         "{line_count} lines of {EVENT_FILE} were damaged or missing; it has their events \
                          again if the gateway retains them"
@@ -175,7 +181,7 @@ impl Backup {
                 }
                 println!("{} has the events in {EVENT_FILE}", self.output_directory.display());
             }
-            Err(error) if self.is_gateway_absent(&error) => {
+            Err(error) if !has_answered.get() && self.is_gateway_absent(&error) => {
                 println!("no events are copied: {error:#}");
             }
             Err(error) => return Err(error),

@@ -508,6 +508,10 @@ fn wait_for_rebuild(gateway: &TestGateway, file_name: &str, path: &str, expected
         assert!(status == 503 || body.contains(expected), "{status}: {body}");
         (is_replaced && status == 200).then_some(())
     });
+    let is_reported = || gateway.fetch_text("/v1/status").contains("store_damaged");
+    wait_until("the status reports the damage", || is_reported().then_some(()));
+    fs::remove_file(gateway.get_path(&format!("data/{file_name}.corrupt"))).unwrap();
+    wait_until("the report ends", || (!is_reported()).then_some(()));
 }
 
 #[test]
