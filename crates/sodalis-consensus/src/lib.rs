@@ -16,6 +16,7 @@ mod node;
 mod pacing;
 mod recovery;
 mod replica;
+mod rival_group;
 mod runner;
 mod service;
 mod state_receiver;

@@ -37,6 +37,7 @@ declare_procedure!("raft.vote.v1", Control, RequestVote => VoteResponse<RaftType
 declare_procedure!("raft.install_snapshot.v1", Bulk, InstallSnapshot => SnapshotResponse<RaftTypes>);
 declare_procedure!("raft.transfer_leader.v1", Control, TransferLeaderRequest<RaftTypes> => TransferLeaderResponse<RaftTypes>);
 declare_procedure!("raft.query_log.v1", Control, QueryLog => LogReport);
+declare_procedure!("raft.join_rival_group.v1", Control, JoinRivalGroup => ());
 declare_procedure!("raft.execute.v1", Control, Command => CommandOutcome);
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +68,12 @@ pub struct LogReport {
     /// majority. Learners also hear from a leader that has no majority. Only release 0.4.0 reads it.
     pub has_leader: bool,
     pub configured_voters: BTreeSet<Name>,
+}
+
+/// Names the voters of a second Raft group of the recipient's party, whose log is longer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JoinRivalGroup {
+    pub voters: BTreeSet<(Name, String)>,
 }
 
 /// A request that only the leader executes.

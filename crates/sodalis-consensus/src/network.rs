@@ -80,8 +80,21 @@ impl Network {
         address: &str,
         timeout: Duration,
     ) -> Option<LogReport> {
+        self.call_process(node_id, address, QueryLog { voter: None }, timeout).await
+    }
+
+    pub async fn call_process<R>(
+        &self,
+        node_id: &NodeId,
+        address: &str,
+        request: R,
+        timeout: Duration,
+    ) -> Option<<Addressed<R> as Rpc>::Response>
+    where
+        Addressed<R>: Rpc,
+    {
         let peer = Peer { party: self.config.party.clone(), address: address.to_owned() };
-        let request = Addressed { recipient: node_id.clone(), request: QueryLog { voter: None } };
+        let request = Addressed { recipient: node_id.clone(), request };
         self.client.call_rpc(&peer, &request, timeout).await.ok()
     }
 

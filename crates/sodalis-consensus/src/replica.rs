@@ -21,6 +21,7 @@ use crate::messages::Command;
 use crate::network::Network;
 use crate::node::Node;
 use crate::pacing::Pacing;
+use crate::rival_group::merge_rival_group;
 use crate::runner::run_instances;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
@@ -77,6 +78,7 @@ impl<S: StateMachine> Replica<S> {
             log_store: Mutex::default(),
             instance: Mutex::default(),
             is_log_obsolete: watch::Sender::default(),
+            rival_voters: watch::Sender::default(),
             shutdown: CancellationToken::new(),
         });
         add_routes(router, &node);
@@ -150,6 +152,17 @@ impl<S: StateMachine> Replica<S> {
         if vote.leader_id.node_id().0 == *name {
             instance.replace_leader(&self.node, &vote).await;
         }
+    }
+
+    /// Returns the voters that parties outside the group have last seen in it.
+    pub async fn look_up_voters(&self) -> BTreeSet<(Name, String)> {
+        self.node.look_up_voters().await
+    }
+
+    /// If one of `candidates` leads a second Raft group of this party, the nodes with the shorter log
+    /// discard it and join the other group.
+    pub async fn merge_rival_group(&self, candidates: BTreeSet<(Name, String)>) {
+        merge_rival_group(&self.node, candidates).await;
     }
 
     /// Transfers the leadership, if this node has it, and stops the replica.

@@ -39,6 +39,8 @@ enum InstanceError {
     ObsoleteLog,
     #[error("the group has removed this node, or given its name to another process")]
     Replaced,
+    #[error("a second Raft group of this party has a longer log")]
+    RivalGroup,
 }
 
 /// Runs one instance after another until shutdown. Each failure is handled like a process restart.
@@ -107,9 +109,11 @@ async fn run_instance<S: StateMachine>(
     let log_check = async {
         // The sender is in `node`, so the channel stays open.
         let mut obsolescence = node.is_log_obsolete.subscribe();
+        let mut rival_voters = node.rival_voters.subscribe();
         tokio::select! {
             biased;
             _ = obsolescence.wait_for(|&is_obsolete| is_obsolete) => Err::<(), _>(InstanceError::ObsoleteLog),
+            _ = rival_voters.changed() => Err(InstanceError::RivalGroup),
             () = instance.wait_for_replacement(node, log_store) => Err(InstanceError::Replaced),
         }
     };
@@ -136,6 +140,10 @@ impl<S: StateMachine> RaftInstance<S> {
         let join = Command::Join { node_id: node.config.get_node_id(), address, has_log: true };
         let log_id = submit_command(node, join, &mut None).await.map_err(InstanceError::Refused)?;
         node.applied.wait_until_applied(&log_id).await;
+        node.rival_voters.send_if_modified(|voters| {
+            voters.clear();
+            false
+        });
         node.status.send_modify(|status| status.is_caught_up = true);
         tracing::info!(log_index = log_id.index, "the replica has caught up");
         Ok(())

@@ -192,24 +192,38 @@ fn wiped_former_voters_that_boot_with_their_successors_join_them() {
     }
 }
 
-/// An open defect. Only a start looks for other voters.
 #[test]
-#[should_panic(expected = "two Raft groups run")]
 fn former_voters_that_start_in_a_partition_join_their_successors_afterwards() {
     check_seeds(async |world| {
         let group = RaftGroup::new(&world, 3, 0);
         group.check_recovery().await;
         let former_voters = start_former_voters(&world);
-        for is_blocked in [true, false] {
+        let set_partitioned = |is_blocked| {
             for (former, voter) in
                 former_voters.iter().flat_map(|it| repeat(it).zip(&group.machines))
             {
                 world.set_link_blocked(former, voter, is_blocked);
             }
-            sleep(Duration::from_secs(60)).await;
+        };
+        set_partitioned(true);
+        wait_until_ready(&world, &former_voters, 60).await;
+        for _ in 0..10 {
+            assert!(group.propose_record(0).await);
         }
-        let member_count = group.get_replica(0).unwrap().get_status().members.len();
-        assert!(member_count == 6 || !former_voters[0].is_ready(), "two Raft groups run");
+        set_partitioned(false);
+        sleep(Duration::from_secs(10)).await;
+
+        let replica = group.get_replica(0).unwrap();
+        let (term, candidates) =
+            (replica.get_status().term, map_addresses(&["former1", "former2", "former3"]));
+        replica.merge_rival_group(candidates.into_iter().collect()).await;
+        sleep(Duration::from_secs(10)).await;
+        let status = replica.get_status();
+        assert_eq!(status.members.len(), 6, "two Raft groups run");
+        assert!(former_voters.iter().all(|machine| machine.is_ready()));
+        assert!(group.machines.iter().all(|machine| status.is_voter(&machine.identity.name)));
+        assert_eq!(status.term, term, "the merge has disturbed the successors");
+        assert!(group.propose_record(0).await);
     });
 }
 

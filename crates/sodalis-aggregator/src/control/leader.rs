@@ -13,7 +13,7 @@ use sodalis_protocol::epoch::{
 };
 use sodalis_protocol::restart::Fence;
 use sodalis_protocol::{Epoch, Name};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
@@ -45,16 +45,27 @@ pub async fn lead_group(
         tracing::info!("leading group {}", context.group);
         let statement_set = watch::Sender::new(StatementSet::default());
         let (refill, conflicts) = (LedgerRefill::default(), Mutex::default());
+        let conflict_notifier = Notify::new();
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             () = hand_over_if_unusable(&context) => {}
-            () = send_statement_sets(&context, statement_set.subscribe(), &conflicts) => {}
+            () = send_statement_sets(&context, statement_set.subscribe(), &conflicts, &conflict_notifier) => {}
+            () = merge_rival_groups(&context, &conflict_notifier) => {}
             () = adopt_stored_entries(&context) => {}
             () = collect_signatures(&context) => {}
             () = refill.refill_after_restarts(&context, &collected_fence) => {}
             () = propose_records(&context, &store, &statement_set, &refill, &conflicts, &last_timeline) => {}
         }
+    }
+}
+
+/// Another group that keeps a different roster of this one may have it from a second Raft group.
+async fn merge_rival_groups(context: &NodeContext, conflict_notifier: &Notify) {
+    loop {
+        conflict_notifier.notified().await;
+        context.replica.merge_rival_group(context.replica.look_up_voters().await).await;
+        sleep(MIN_ROSTER_RENEWAL_INTERVAL).await;
     }
 }
 

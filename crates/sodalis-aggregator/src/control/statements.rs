@@ -10,7 +10,7 @@ use sodalis_net::timeouts::{IDLE_STATEMENT_INTERVAL, STATEMENT_INTERVAL, STATEME
 use sodalis_net::{CallError, Caller, Peer};
 use sodalis_protocol::epoch::{StatementReceipt, StatementSet, StatementStore};
 use sodalis_protocol::{Party, is_network_address};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
@@ -29,6 +29,7 @@ pub async fn send_statement_sets(
     context: &NodeContext,
     mut sets: watch::Receiver<StatementSet>,
     conflicts: &Mutex<Vec<RosterConflict>>,
+    conflict_notifier: &Notify,
 ) {
     let mut calls = FuturesUnordered::new();
     let mut receipts = BTreeMap::<Peer, StatementReceipt>::new();
@@ -45,6 +46,7 @@ pub async fn send_statement_sets(
                 let response = context.client.call_rpc(&peer, &set, timeout).await;
                 if let Ok(StatementReceipt { conflicting_generation: Some(known), .. }) = response {
                     conflicts.lock().push((set.roster.generation, known));
+                    conflict_notifier.notify_one();
                 }
                 (response, peer, send_time)
             });

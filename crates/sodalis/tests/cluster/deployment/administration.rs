@@ -114,20 +114,21 @@ fn feature_level_is_signed_only_with_an_override_while_a_party_may_lack_it() {
     wait_until("group a takes the signature", || deployment.try_command(operator, sign).ok());
 }
 
-#[test]
-fn group_is_found_at_its_new_voters_by_commands_and_by_its_wiped_former_voters() {
-    let _permit = acquire_cluster_permit();
+/// Waits until `group list` of `operator` satisfies `predicate`.
+fn list_nodes(deployment: &Deployment, operator: Operator, predicate: &dyn Fn(&str) -> bool) {
+    wait_until("the group has the expected nodes", || {
+        deployment.try_command(operator, "group list").ok().filter(|it| predicate(it))
+    });
+}
+
+/// Returns a deployment in which a4 to a6 have replaced a1 to a3, whose data directories are deleted.
+fn replace_all_voters() -> Deployment {
     let mut deployment = Deployment::start_and_wait_for_results();
     let operator = deployment.operators[0];
     (4..=6).for_each(|number| deployment.start_node(operator, number));
     (4..=6).for_each(|number| deployment.wait_for_node(operator, number));
     deployment.record_endpoints(0, [14, 15, 16], &[]);
     deployment.try_command(operator, "group set-voters a4 a5 a6").unwrap();
-    let list_nodes = |deployment: &Deployment, operator, predicate: &dyn Fn(&str) -> bool| {
-        wait_until("the group has the expected nodes", || {
-            deployment.try_command(operator, "group list").ok().filter(|it| predicate(it))
-        })
-    };
     list_nodes(&deployment, operator, &|it| {
         it.contains("leader") && it.matches("learner").count() == 3
     });
@@ -139,9 +140,33 @@ fn group_is_found_at_its_new_voters_by_commands_and_by_its_wiped_former_voters()
     }
     list_nodes(&deployment, operator, &|it| it.contains("leader") && it.lines().count() == 3);
     deployment.wait_for_all_members(deployment.get_current_epoch());
+    deployment
+}
 
+#[test]
+fn group_is_found_at_its_new_voters_by_commands_and_by_its_wiped_former_voters() {
+    let _permit = acquire_cluster_permit();
+    let mut deployment = replace_all_voters();
+    let operator = deployment.operators[0];
     (1..=3).for_each(|number| deployment.start_node(operator, number));
     list_nodes(&deployment, operator, &|it| it.matches(" live").count() == 6);
+}
+
+#[test]
+fn former_voters_that_start_during_a_pause_of_their_successors_merge_with_them() {
+    let _permit = acquire_cluster_permit();
+    let mut deployment = replace_all_voters();
+    let operator = deployment.operators[0];
+    let signal_successors = |deployment: &Deployment, signal| {
+        (4..=6).for_each(|it| deployment.guide.signal_service(&format!("first/a{it}"), signal));
+    };
+    signal_successors(&deployment, Signal::SIGSTOP);
+    (1..=3).for_each(|number| deployment.start_node(operator, number));
+    (1..=3).for_each(|number| deployment.wait_for_node(operator, number));
+    signal_successors(&deployment, Signal::SIGCONT);
+    list_nodes(&deployment, operator, &|it| it.matches(" live").count() == 6);
+    deployment.wait_for_healthy_groups();
+    deployment.wait_for_all_members(deployment.get_current_epoch());
 }
 
 #[test]

@@ -157,6 +157,10 @@ impl Guide {
         String::from_utf8_lossy(&buffer[..length]).into_owned()
     }
 
+    pub fn signal_service(&self, directory: &str, signal: Signal) {
+        send_signal(self.processes[&self.get_path(directory)].id(), signal);
+    }
+
     pub fn stop_service(&mut self, directory: &str, signal: Signal) {
         let mut child = self.processes.remove(&self.get_path(directory)).unwrap();
         send_signal(child.id(), signal);

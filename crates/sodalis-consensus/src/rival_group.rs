@@ -1,0 +1,82 @@
+//! Merges two Raft groups that run for one party, as after former voters have started in a partition.
+//!
+//! The group with the shorter log restarts, and its recovery then joins the other. Terms cannot decide
+//! that, because the former voters have raised their incarnation at their start.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use sodalis_base::Name;
+
+use crate::StateMachine;
+use crate::messages::{JoinRivalGroup, LogReport};
+use crate::node::Node;
+use crate::storage::LogSummary;
+use crate::types::NodeId;
+
+fn list_nodes(log: &LogSummary) -> BTreeSet<(Name, String)> {
+    log.membership.nodes().map(|(node_id, address)| (node_id.0.clone(), address.clone())).collect()
+}
+
+fn list_voters(log: &LogSummary) -> BTreeSet<(Name, String)> {
+    let mut nodes = list_nodes(log);
+    nodes.retain(|(name, _)| log.membership.voter_ids().any(|voter| voter.0 == *name));
+    nodes
+}
+
+fn get_length(log: &LogSummary) -> u64 {
+    log.last_log_id.as_ref().map_or(0, |log_id| log_id.index + 1)
+}
+
+fn find_own_log<S: StateMachine>(node: &Node<S>) -> Option<LogSummary> {
+    let log = node.log_store.lock().as_ref()?.summarize_log();
+    node.status.borrow().is_caught_up.then_some(log)
+}
+
+/// Returns the log of a leader among `candidates` that has a majority and none of this group's voters,
+/// and then this node's log, which is read later so that a delay cannot make it seem shorter.
+async fn find_rival_and_own_log<S: StateMachine>(
+    node: &Node<S>,
+    candidates: BTreeSet<(Name, String)>,
+) -> Option<(LogSummary, LogSummary)> {
+    let own_voters = list_voters(&find_own_log(node)?);
+    let timeout = node.config.timeouts.get_write_timeout();
+    let queries = candidates.difference(&own_voters).map(async |(name, address)| {
+        node.network.query_process(&NodeId(name.clone()), address, timeout).await
+    });
+    let mut reports = join_all(queries).await.into_iter().flatten();
+    let own_log = find_own_log(node)?;
+    let is_rival = |report: &LogReport| {
+        report.is_leader
+            && report.has_leader
+            && list_voters(&report.log).is_disjoint(&list_voters(&own_log))
+    };
+    Some((reports.find(is_rival)?.log, own_log))
+}
+
+/// If one of `candidates` leads a second group, asks every node of the shorter log to join the other group.
+pub async fn merge_rival_group<S: StateMachine>(
+    node: &Node<S>,
+    candidates: BTreeSet<(Name, String)>,
+) {
+    let Some((rival_log, own_log)) = find_rival_and_own_log(node, candidates).await else { return };
+    tracing::error!(rival_voters = ?list_voters(&rival_log), "a second Raft group runs for this party");
+    let mut logs = [rival_log, own_log];
+    logs.sort_by_key(get_length);
+    let request = JoinRivalGroup { voters: list_voters(&logs[1]) };
+    let calls = logs[0].membership.nodes().map(|(node_id, address)| {
+        let timeout = node.config.timeouts.get_write_timeout() * 2;
+        node.network.call_process(node_id, address, request.clone(), timeout)
+    });
+    // A node that misses the call is asked again as long as its group disturbs the other.
+    join_all(calls).await;
+}
+
+/// Restarts the replica if the caller's claim of a second group with a longer log is true.
+pub async fn join_rival_group<S: StateMachine>(node: &Node<S>, request: JoinRivalGroup) {
+    if let Some((rival_log, own_log)) = find_rival_and_own_log(node, request.voters).await
+        && get_length(&rival_log) > get_length(&own_log)
+    {
+        node.rival_voters.send_replace(list_voters(&rival_log));
+    }
+}
