@@ -57,6 +57,7 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
     participant.register_metrics(&mut registry);
     participant.add_routes(&mut router);
     let node = Arc::new(Node::start_services(parameters, &mut router, &mut registry).await?);
+    participant.attach_ledger(node.get_ledger());
     voter_lookup::add_route(&mut router, &node);
     participant.transport.add_trust_source(node.watch_retiring_trust());
     node.get_ledger().set_size_limit(config.max_result_bytes, std::time::Duration::ZERO);

@@ -94,6 +94,7 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
         retention: config.retention.get_duration(),
     };
     let gateway = Gateway::open_with_parameters(parameters, prefixed_registry).await?;
+    participant.attach_ledger(gateway.get_ledger());
     let approvals = ApprovalFollower::restrict_transport(
         &participant.transport,
         participant.watch_consortium(),
@@ -255,7 +256,7 @@ async fn fetch_required_versions(config: &GatewayConfig, participant: &Participa
     tracing::warn!("no known configuration version allows the settings; asking the groups");
     let client = participant.create_client();
     tokio::select! {
-        never = poll_versions(&client, &history, sodalis_host::get_unix_millis) => match never {},
+        never = poll_versions(&client, &history, sodalis_host::get_unix_millis, Epoch::default) => match never {},
         _ = tokio::time::timeout(VERSION_TIMEOUT, changes.wait_for(is_allowed)) => {}
     }
 }

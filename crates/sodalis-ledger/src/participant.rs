@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::directory_owner::{check_directory_owner, record_directory_owner};
 use crate::releases::{self, check_release, wait_for_unsupported_version};
 use crate::versions::VersionStore;
-use crate::{SharedHistory, follow_certificate, read_history, read_keyring};
+use crate::{Ledger, SharedHistory, follow_certificate, read_history, read_keyring};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the other groups have to serve the version with a node's own authority.
@@ -141,6 +141,11 @@ impl Participant {
 
     pub fn create_client(&self) -> Client {
         Client::new(self.transport.clone())
+    }
+
+    /// See [`VersionStore::attach_ledger`].
+    pub fn attach_ledger(&self, ledger: &Ledger) {
+        self.versions.attach_ledger(ledger);
     }
 
     pub fn get_history(&self) -> SharedHistory {

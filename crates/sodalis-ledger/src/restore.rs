@@ -51,10 +51,10 @@ fn is_unconfirmed(level_groups: &PerGroup<Option<bool>>) -> bool {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RestoreResults {
     /// The end of the server's ledger, as the caller knows it.
-    next_epoch: Epoch,
+    pub next_epoch: Epoch,
     /// The entries in a gap before `entries` that record a configuration version.
-    versions: Vec<Entry>,
-    entries: Vec<Entry>,
+    pub versions: Vec<Entry>,
+    pub entries: Vec<Entry>,
 }
 
 impl Rpc for RestoreResults {
@@ -127,7 +127,7 @@ impl Ledger {
     pub(crate) async fn receive_results(
         self,
         party: Party,
-        RestoreResults { next_epoch, versions, entries }: RestoreResults,
+        RestoreResults { next_epoch, mut versions, entries }: RestoreResults,
         bodies: Vec<Bytes>,
     ) -> Result<(Epoch, Vec<Bytes>), CallError> {
         if entries.len().max(versions.len()) > MAX_ENTRY_COUNT || entries.len() != bodies.len() {
@@ -141,6 +141,9 @@ impl Ledger {
         if !entries.is_sorted_by(|previous, next| previous.epoch < next.epoch) {
             return Err(CallError::Invalid("the entries' epochs are not ascending".to_owned()));
         }
+        // The history has the version of each earlier entry, unless a checkpoint has failed that entry.
+        let head = self.get_head();
+        versions.retain(|entry| entry.epoch >= head.next_epoch);
         let restoration = self.run_job_for_party(party, move |storage| {
             extend_history(&storage.consortium, |known| {
                 let mut history = known.clone();

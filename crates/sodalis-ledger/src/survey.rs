@@ -62,7 +62,8 @@ impl Survey {
             let request = GetInventory { first_epoch };
             let Inventory { first_entry_epoch, first_body_epoch, next_epoch, version } =
                 client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-            fetch_recorded_versions(client, &peer, &ledger.storage.consortium, version).await?;
+            let (history, head) = (&ledger.storage.consortium, ledger.get_head());
+            fetch_recorded_versions(client, &peer, history, version, head.next_epoch).await?;
             let offered_epoch = match part {
                 ResultPart::Entry => first_entry_epoch,
                 ResultPart::Body => first_body_epoch,

@@ -11,7 +11,7 @@ mod tests;
 
 use std::convert::Infallible;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -19,13 +19,14 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_host::{Disk, Host, ignore_not_found, parse_file, watch_files, write_durably};
 use sodalis_net::{Client, Router};
-use sodalis_protocol::Consortium;
 use sodalis_protocol::config::ConfigurationError;
+use sodalis_protocol::{Consortium, Epoch};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub use self::refused::replace_refused_history;
 pub use self::service::{fetch_recorded_versions, poll_versions};
+use crate::Ledger;
 
 /// The history in a data directory.
 pub const STORED_CONSORTIUM_FILE: &str = "consortium.toml";
@@ -75,6 +76,7 @@ pub struct VersionStore {
     /// The newest version that the file had at the start, or 0.
     stored_version: u32,
     version: Gauge,
+    ledger: Arc<OnceLock<Ledger>>,
 }
 
 impl VersionStore {
@@ -94,7 +96,13 @@ impl VersionStore {
         };
         let version = Gauge::default();
         version.set(history.get_latest().version.into());
-        Ok(Self { host, history: SharedHistory::new(Arc::new(history)), stored_version, version })
+        let history = SharedHistory::new(Arc::new(history));
+        Ok(Self { host, history, stored_version, version, ledger: Arc::default() })
+    }
+
+    /// Makes this store neither take nor serve the versions of entries that a checkpoint has failed.
+    pub fn attach_ledger(&self, ledger: &Ledger) {
+        self.ledger.get_or_init(|| ledger.clone());
     }
 
     pub fn get_history(&self) -> SharedHistory {
@@ -114,7 +122,7 @@ impl VersionStore {
     }
 
     pub fn add_routes(&self, router: &mut Router) {
-        service::add_route(router, self.watch_consortium());
+        service::add_route(router, self.watch_consortium(), self.ledger.clone());
     }
 
     /// Adds the recorded versions of the `installed` file. A process that has missed the change of all
@@ -138,9 +146,10 @@ impl VersionStore {
 
     /// Takes new versions from the groups, and stores the history after each change.
     pub async fn follow_groups(&self, client: &Client) -> Infallible {
+        let get_next_epoch = || self.ledger.get().map_or(Epoch(0), |it| it.get_head().next_epoch);
         tokio::select! {
             biased;
-            never = poll_versions(client, &self.history, || self.host.get_unix_millis()) => never,
+            never = poll_versions(client, &self.history, || self.host.get_unix_millis(), get_next_epoch) => never,
             never = self.store_changes() => never,
         }
     }

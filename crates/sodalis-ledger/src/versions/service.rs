@@ -1,21 +1,22 @@
 //! Serves the configuration history, and fetches it from the groups.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::select_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
-use sodalis_net::{Client, Peer, Router};
+use sodalis_net::{CallError, Client, Peer, Router};
 use sodalis_protocol::config::{MAX_PROPOSAL_BYTES, SignedConfiguration};
 use sodalis_protocol::rpc::{Access, Lane, Rpc};
-use sodalis_protocol::{Consortium, Digest, GroupId, GroupSet, Party, PerGroup};
+use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, GroupSet, Party, PerGroup};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::{RETRY_INTERVAL, SharedHistory, extend_history};
+use crate::Ledger;
 
 const POLL_DURATION: Duration = Duration::from_secs(20);
 const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(3));
@@ -35,12 +36,24 @@ impl Rpc for GetNextVersions {
     type Response = Vec<SignedConfiguration>;
 }
 
-pub(super) fn add_route(router: &mut Router, history: watch::Receiver<Arc<Consortium>>) {
-    router.add_route(&history, async |mut history, _, GetNextVersions { known_version }| {
-        let known = history.wait_for(|known| known.get_latest().version > known_version);
-        let Ok(Ok(known)) = timeout(POLL_DURATION, known).await else { return Ok(Vec::new()) };
-        Ok(known.get_next_versions(known_version).to_vec())
-    });
+pub(super) fn add_route(
+    router: &mut Router,
+    history: watch::Receiver<Arc<Consortium>>,
+    ledger: Arc<OnceLock<Ledger>>,
+) {
+    let state = (history, ledger);
+    router.add_route(
+        &state,
+        async |(mut history, ledger), _, GetNextVersions { known_version }| {
+            let known = history.wait_for(|known| known.get_latest().version > known_version);
+            let Ok(Ok(known)) = timeout(POLL_DURATION, known).await else { return Ok(Vec::new()) };
+            // A caller with an empty ledger would take the versions that the other groups have given up.
+            if let Some(contradiction) = ledger.get().and_then(Ledger::get_contradiction) {
+                return Err(CallError::Unavailable(contradiction));
+            }
+            Ok(known.get_next_versions(known_version).to_vec())
+        },
+    );
 }
 
 fn get_known_version(history: &SharedHistory) -> u32 {
@@ -53,16 +66,21 @@ pub(super) struct VersionOffers(PerGroup<Option<Digest>>);
 
 impl VersionOffers {
     /// Appends the valid `versions` that `group` has served. Unrecorded ones need a second group, because
-    /// one group may keep such a version that the others have refused.
+    /// one group may keep such a version that the others have refused. So do those with an entry before
+    /// `next_epoch`, the head of this process's ledger, because a checkpoint has failed that entry.
     pub fn add_offer(
         &mut self,
         group: GroupId,
         versions: &[SignedConfiguration],
         history: &SharedHistory,
+        next_epoch: Epoch,
     ) {
         let hash = versions.last().map(|last| last.configuration.compute_hash());
         self.0[group] = hash;
-        let is_trusted = versions.iter().all(|version| version.record.is_some())
+        let is_ahead_of_ledger = |version: &SignedConfiguration| {
+            version.find_entry().is_some_and(|entry| entry.epoch >= next_epoch)
+        };
+        let is_trusted = versions.iter().all(is_ahead_of_ledger)
             || self.0.iter_by_group().any(|(other, served)| other != group && *served == hash);
         if hash.is_some()
             && is_trusted
@@ -73,14 +91,19 @@ impl VersionOffers {
     }
 }
 
-/// Waits for new versions at each group's endpoints, one endpoint at a time.
+/// Waits for new versions at each group's endpoints, one endpoint at a time. `get_next_epoch` returns the
+/// head of this process's ledger, or epoch 0 without one.
 pub async fn poll_versions(
     client: &Client,
     history: &SharedHistory,
     get_unix_millis: impl Fn() -> u64,
+    get_next_epoch: impl Fn() -> Epoch,
 ) -> Infallible {
     let offers = Mutex::new(VersionOffers::default());
-    let poll = |group| Box::pin(poll_group(client, group, history, &offers, &get_unix_millis));
+    let add_offer = |group, versions: &[SignedConfiguration]| {
+        offers.lock().add_offer(group, versions, history, get_next_epoch());
+    };
+    let poll = |group| Box::pin(poll_group(client, group, history, &add_offer, &get_unix_millis));
     select_all(GroupSet::FOUR.into_iter().map(poll)).await.0
 }
 
@@ -88,7 +111,7 @@ async fn poll_group(
     client: &Client,
     group: GroupId,
     history: &SharedHistory,
-    offers: &Mutex<VersionOffers>,
+    add_offer: &impl Fn(GroupId, &[SignedConfiguration]),
     get_unix_millis: &impl Fn() -> u64,
 ) -> Infallible {
     let (mut changes, mut endpoint_index) = (history.subscribe(), get_unix_millis() as usize);
@@ -107,7 +130,7 @@ async fn poll_group(
             _ = changes.changed() => continue,
             response = client.call_rpc(&peer, &request, POLL_TIMEOUT) => response,
         };
-        offers.lock().add_offer(group, &response.unwrap_or_default(), history);
+        add_offer(group, &response.unwrap_or_default());
         if get_known_version(history) == request.known_version {
             endpoint_index = endpoint_index.wrapping_add(1);
             sleep(RETRY_INTERVAL).await;
@@ -115,12 +138,13 @@ async fn poll_group(
     }
 }
 
-/// Returns `Some` once `history` has `version`, which `peer` has reported.
+/// Returns `Some` once `history` has `version`, which `peer` has reported. See [`poll_versions`] for `next_epoch`.
 pub async fn fetch_recorded_versions(
     client: &Client,
     peer: &Peer,
     history: &SharedHistory,
     version: u32,
+    next_epoch: Epoch,
 ) -> Option<()> {
     let Party::Group(group) = peer.party else { return None };
     while let known_version = get_known_version(history)
@@ -128,7 +152,7 @@ pub async fn fetch_recorded_versions(
     {
         let request = GetNextVersions { known_version };
         let versions = client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-        VersionOffers::default().add_offer(group, &versions, history);
+        VersionOffers::default().add_offer(group, &versions, history, next_epoch);
         (get_known_version(history) > known_version).then_some(())?;
     }
     Some(())

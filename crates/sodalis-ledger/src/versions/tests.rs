@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use super::service::VersionOffers;
 use super::*;
-use crate::Ledger;
+use crate::restore::RestoreResults;
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 
@@ -56,6 +56,27 @@ async fn ledger_verifies_a_batch_with_its_own_versions_and_reopens_with_them() {
     }
 }
 
+#[tokio::test]
+async fn upload_adds_no_version_whose_entry_the_ledger_has_failed() {
+    let first = TestConsortium::new(5);
+    let failure = first.create_entry(first.consortium.get_genesis(), Outcome::Failed);
+    for (entries, expected_version) in [(Vec::new(), 2), (vec![failure], 1)] {
+        let (history, directory) =
+            (SharedHistory::new(first.consortium.clone()), TempDir::new().unwrap());
+        let host = SystemHost::open_directory(directory.path()).unwrap();
+        let ledger = Ledger::open_on_host(host, history.clone()).await.unwrap();
+        ledger.append_entries(entries).await.unwrap();
+        let upload = RestoreResults {
+            next_epoch: ledger.get_head().next_epoch,
+            versions: create_chain(&first).0[..1].to_vec(),
+            entries: Vec::new(),
+        };
+        let member = Party::Member(TestConsortium::get_member_name(0));
+        ledger.receive_results(member, upload, Vec::new()).await.unwrap();
+        assert_eq!(history.borrow().get_latest().version, expected_version);
+    }
+}
+
 #[test]
 fn recorded_version_needs_one_group_and_an_unrecorded_one_two() {
     let first = TestConsortium::new(5);
@@ -69,14 +90,14 @@ fn recorded_version_needs_one_group_and_an_unrecorded_one_two() {
     for (group, offset, expected) in
         [(GroupId::A, 5, 1), (GroupId::A, 5, 1), (GroupId::B, 6, 1), (GroupId::C, 5, 2)]
     {
-        offers.add_offer(group, &create_version(offset), &history);
+        offers.add_offer(group, &create_version(offset), &history, FIRST_EPOCH);
         assert_eq!(history.borrow().get_latest().version, expected);
     }
     let second = TestConsortium { consortium: history.borrow().clone() };
     let third = second
         .record_version(second.consortium.get_latest().create_successor(FIRST_EPOCH + 30))
         .consortium;
-    offers.add_offer(GroupId::B, third.get_next_versions(2), &history);
+    offers.add_offer(GroupId::B, third.get_next_versions(2), &history, FIRST_EPOCH);
     assert_eq!(*history.borrow(), third);
 
     let cancellation = Configuration {
@@ -88,6 +109,7 @@ fn recorded_version_needs_one_group_and_an_unrecorded_one_two() {
             group,
             &[TestConsortium::sign_configuration(cancellation.clone())],
             &history,
+            FIRST_EPOCH,
         );
     }
     assert_eq!(*history.borrow(), third);

@@ -65,6 +65,7 @@ pub async fn run_node(
         }
         sleep(RESTART_DELAY).await;
     };
+    versions.attach_ledger(node.get_ledger());
     shared.running_nodes.lock().insert(identity.name.clone(), Arc::downgrade(&node));
     shared.node_registries.lock().insert(identity.name.clone(), Arc::downgrade(&registry));
     let found_group = async {
@@ -111,6 +112,7 @@ pub async fn run_gateway(process: Arc<Process>, shared: Arc<SharedState>) {
         }
         sleep(RESTART_DELAY).await;
     };
+    versions.attach_ledger(gateway.get_ledger());
     process.set_ready(true);
     let has_collectors = shared.history.lock().has_collectors;
     let submit_reports = async {

@@ -17,7 +17,7 @@ use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
+use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
 use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -177,13 +177,14 @@ impl Connection {
                 confirmation_count += 1;
                 continue;
             }
-            fetch_recorded_versions(client, &peer, history, status.configuration_version).await;
+            let version = status.configuration_version;
+            fetch_recorded_versions(client, &peer, history, version, Epoch::default()).await;
             newer_count += 1;
             // An unrecorded version needs two groups.
             if newer_count == 2 {
                 let mut changes = history.subscribe();
                 tokio::select! {
-                    never = poll_versions(client, history, get_unix_millis) => match never {},
+                    never = poll_versions(client, history, get_unix_millis, Epoch::default) => match never {},
                     _ = timeout(VERSION_TIMEOUT, changes.wait_for(is_extended)) => {}
                 }
             }

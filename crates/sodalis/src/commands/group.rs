@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use sodalis_aggregator::{ChangeNodes, FoundGroup, SetMaintenance};
 use sodalis_net::CallError;
 use sodalis_protocol::{GroupId, Name};
@@ -62,7 +63,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let request = match arguments.action {
         Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
-        Action::Remove { name } => ChangeNodes::Remove(name),
+        Action::Remove { name } => {
+            // The call itself accepts an absent node, so that it can be retried.
+            let (_, status) = connection.query_group(group).await?;
+            ensure!(
+                status.roster.find_node(&name).is_some(),
+                "group {group} has no node {name}; `group list` shows its nodes"
+            );
+            ChangeNodes::Remove(name)
+        }
         Action::Init => {
             found_group(&connection, group).await?;
             println!("group {group} is initialized");

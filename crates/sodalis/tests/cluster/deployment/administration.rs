@@ -133,6 +133,8 @@ fn replace_all_voters() -> Deployment {
         it.contains("leader") && it.matches("learner").count() == 3
     });
     deployment.kill_group(operator);
+    let error = deployment.try_command(operator, "group remove a11").unwrap_err();
+    assert!(error.contains("group a has no node a11"), "{error}");
     for name in ["a1", "a2", "a3"] {
         deployment.try_command(operator, &format!("group remove {name}")).unwrap();
         let directory = deployment.guide.get_path(&format!("first/{name}"));
