@@ -39,6 +39,7 @@ impl CollectorConfig {
         LinkSettings {
             mbit_per_second: self.link_mbit_per_second.unwrap_or(default.mbit_per_second),
             is_padded: self.pad_link.unwrap_or(default.is_padded),
+            ..default
         }
     }
 

@@ -16,7 +16,7 @@ use sodalis_net::timeouts::{COUNT_FRAME_INTERVAL, MAX_FRAME_QUEUE_DELAY};
 use sodalis_protocol::Epoch;
 use tokio::time::Instant;
 
-use crate::link_rate::LinkRate;
+use crate::link_rate::{LinkKey, LinkRate};
 use crate::messages::PushFrame;
 use crate::uplink::MAX_QUEUE_BYTES;
 
@@ -49,11 +49,16 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 pub struct LinkSettings {
     pub mbit_per_second: NonZeroU16,
     pub is_padded: bool,
+    pub key: LinkKey,
 }
 
 impl Default for LinkSettings {
     fn default() -> Self {
-        Self { mbit_per_second: const { NonZeroU16::new(40).unwrap() }, is_padded: true }
+        Self {
+            mbit_per_second: const { NonZeroU16::new(40).unwrap() },
+            is_padded: true,
+            key: LinkKey::default(),
+        }
     }
 }
 
@@ -103,7 +108,7 @@ impl FrameSender {
             instance,
             is_padded: settings.is_padded,
             frame_bytes: MIN_FRAME_BYTES,
-            rate: LinkRate::new(settings.mbit_per_second),
+            rate: LinkRate::new(settings.mbit_per_second, settings.key),
             is_probing: true,
             period: (Instant::now(), 0),
             was_period_slow: false,

@@ -4,6 +4,7 @@
 //! gateway's `Intake` in the same process, or an [`Uplink`] to it.
 
 mod approvals;
+mod arena;
 mod arrival_clock;
 mod collector_list;
 mod config;
@@ -44,10 +45,12 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use approvals::{ApprovalFollower, store_approvals};
+pub use arena::Arena;
 pub use config::{CollectorConfig, CollectorSettings, ForwardSettings};
 pub use exporter_summary::OtherExporters;
 pub use frames::LinkSettings;
 pub use health::{CollectorHealth, ListenerHealth};
+pub use link_rate::LinkKey;
 pub use loss_monitor::MAX_TEMPLATE_DELAY;
 pub use meter::{TrafficTotals, WatchedSources};
 pub use metrics::register_health_metrics;

@@ -16,7 +16,7 @@ use super::epoch_counter::{DecodedRecords, EpochCounter};
 use super::forwarder::Forwarder;
 use super::receive_call::Message;
 use super::socket::{FlowSocket, RECEIVE_TIMEOUT, ReceiveBuffers};
-use super::{Assignment, CollectorSettings};
+use super::{Arena, Assignment, CollectorSettings};
 
 /// Decoded records are classified while they are still in the first-level cache.
 const CLASSIFY_RECORD_COUNT: usize = 128;
@@ -81,6 +81,8 @@ impl Listener {
 
     /// Runs until the receiver of the snapshots is dropped.
     pub fn receive_datagrams(mut self, socket: FlowSocket) {
+        static ARENA: Arena = Arena::new();
+        ARENA.bind_current_thread();
         let mut buffers = ReceiveBuffers::new();
         let mut last_snapshot = Instant::now();
         while !self.counter.is_sink_ready() && last_snapshot.elapsed() < MAX_START_DELAY {

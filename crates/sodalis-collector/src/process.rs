@@ -5,14 +5,16 @@ use std::path::Path;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use sodalis_host::{ReloadSignal, SystemHost, list_changed_keys, log_reload, parse_file};
+use sodalis_host::{
+    ReloadSignal, SystemHost, list_changed_keys, log_reload, parse_file, parse_private_file,
+};
 use sodalis_ledger::{VersionStore, follow_certificate, wait_for_unsupported_version};
 use sodalis_net::http::{accept_connections, create_health_router, create_monitoring_router};
-use sodalis_net::tls::TlsTransport;
+use sodalis_net::tls::{Credentials, TlsTransport};
 use sodalis_net::{Caller, Client, Peer, bind_listener};
 
 use super::{
-    ApprovalFollower, Collector, CollectorConfig, CollectorSettings, Uplink,
+    ApprovalFollower, Collector, CollectorConfig, CollectorSettings, LinkKey, LinkSettings, Uplink,
     register_health_metrics,
 };
 
@@ -48,7 +50,10 @@ pub async fn run_collector(config_path: &Path) -> anyhow::Result<()> {
     )?;
 
     let http_listener = bind_listener("http_listen", config.http_listen).await?;
-    let uplink = Uplink::new(host.clone(), config.get_link_settings());
+    let key = parse_private_file(&config.key_directory.join(Credentials::KEY_FILE), |text| {
+        Ok::<_, Infallible>(LinkKey::from_secret(text.as_bytes()))
+    })?;
+    let uplink = Uplink::new(host.clone(), LinkSettings { key, ..config.get_link_settings() });
     let collector = Collector::start_listeners(&config.collector, host.clone(), uplink.clone())?;
 
     let mut registry = Registry::default();

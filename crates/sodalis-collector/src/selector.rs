@@ -94,6 +94,7 @@ mod tests {
             address_space: member.address_space.clone(),
             unused_space: member.unused_space.clone(),
             timing: Timing::default(),
+            contact_key: Default::default(),
             watched_sources: Some(Arc::new(watched.into())),
         };
         let [expected, found] = [false, true].map(|is_selective| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use sodalis_detect::Counts;
+use sodalis_detect::{ContactKey, Counter, Counts};
 use sodalis_protocol::config::Timing;
 use sodalis_protocol::{Epoch, LossCause};
 
@@ -22,6 +22,16 @@ pub struct Assignment {
     pub timing: Timing,
     /// If absent, no [`TrafficTotals`] are measured.
     pub watched_sources: Option<Arc<WatchedSources>>,
+    #[serde(default)]
+    pub contact_key: ContactKey,
+}
+
+impl Assignment {
+    pub fn create_counter(&self) -> Counter {
+        let mut counter = Counter::new(&self.address_space, &self.unused_space);
+        counter.set_contact_key(self.contact_key);
+        counter
+    }
 }
 
 /// Receives a collector's output. Listener threads call it, so no method may block.

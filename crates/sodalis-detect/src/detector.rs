@@ -11,6 +11,7 @@ use sodalis_sketch::{Parallelism, Report};
 use crate::address::{Ipv4, Ipv6};
 use crate::count::counter::{Anomalies, Counts};
 use crate::flood::FloodDetector;
+use crate::flood::contact_key::ContactKey;
 use crate::report::evidence::{Evidence, Warning, retain_heaviest_sources};
 use crate::report::output::Output;
 use crate::report::sensitivity::SensitivityMeter;
@@ -93,7 +94,8 @@ impl Detector {
     /// allowlisted hosts. Of the consortium's and the member's threshold, the higher applies.
     pub fn update_settings(&mut self, consortium: &DetectionSettings, member: &MemberSettings) {
         self.finish_close();
-        let rules = Rules::new(consortium, &member.detection, self.rules.epoch_seconds);
+        let mut rules = Rules::new(consortium, &member.detection, self.rules.epoch_seconds);
+        rules.contact_key = self.rules.contact_key;
         let old_rules = mem::replace(&mut self.rules, rules);
         self.ipv4.update_rules(&old_rules, &self.rules);
         self.ipv6.update_rules(&old_rules, &self.rules);
@@ -122,6 +124,11 @@ impl Detector {
         self.finish_close();
         self.ipv4.slow_scans.set_layout_key(key);
         self.ipv6.slow_scans.set_layout_key(key);
+    }
+
+    /// States the key of all [`crate::Counter`]s. It must precede their counts.
+    pub fn set_contact_key(&mut self, key: ContactKey) {
+        self.rules.contact_key = key;
     }
 
     /// States that the open epoch is `epoch`, and that the epochs since the last close had no records. It must

@@ -23,6 +23,7 @@ pub use count::subsampling::PerCountClass;
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};
 pub use flood::MAX_SPACE_COUNT;
 pub use flood::classify::get_amplification_vector;
+pub use flood::contact_key::ContactKey;
 pub use flood::count_flood_input_epochs;
 pub use report::evidence::{
     Evidence, FloodTotals, FloodedDestination, NoiseFloor, SourceEvidence, Warning,

@@ -9,6 +9,7 @@ use sodalis_protocol::{DetectionSettings, DetectionSettingsError, Epoch};
 
 use crate::address::{AddressFamily, canonicalize_prefix};
 use crate::flood::buckets::{TICKS_PER_EPOCH, Volume};
+use crate::flood::contact_key::ContactKey;
 use crate::flood::traffic_key::Destination;
 
 const MIN_MEMORY_LIMIT_MIB: u32 = 4;
@@ -197,6 +198,7 @@ pub(crate) struct Rules {
     pub vote_lifetime_epochs: u32,
     pub vote_repeat_percent: u32,
     pub allowlist: Vec<IpNet>,
+    pub contact_key: ContactKey,
     memory_limit_bytes: usize,
     flood_min_packets_per_second: u64,
     overrides: Vec<DestinationOverride>,
@@ -245,6 +247,7 @@ impl Rules {
             vote_lifetime_epochs: count_epochs(consortium.vote_lifetime_seconds),
             vote_repeat_percent: consortium.vote_repeat_percent,
             allowlist: allowlist.copied().map(canonicalize_prefix).collect(),
+            contact_key: ContactKey::default(),
             memory_limit_bytes: (policy.memory_limit_mib as usize) << 20,
             flood_min_packets_per_second: min_rate
                 .max(policy.flood_min_packets_per_second.unwrap_or(0)),

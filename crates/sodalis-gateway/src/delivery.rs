@@ -164,7 +164,7 @@ impl Gateway {
         match submission {
             StoredSubmission::Complete(submission) => sender.send_submission(&submission),
             StoredSubmission::Partial(header, shards) => {
-                shards.into_iter().for_each(|(index, shard)| sender.send_shard(index, shard));
+                sender.send_shards(shards);
                 sender.send_header(header);
             }
         }

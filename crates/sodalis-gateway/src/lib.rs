@@ -6,6 +6,7 @@
 //! adds the sockets and configuration files of a real process.
 
 mod abstention;
+mod api_pause;
 mod approvals;
 pub mod blocklist;
 mod clock;
@@ -91,6 +92,7 @@ pub struct Gateway {
     settings: SubmissionSettings,
     retention: Duration,
     clock: SharedClock,
+    api_pause: Arc<api_pause::ApiPause>,
     /// Whether the ledger has been current by `clock`. Until then, the time rests on wall clocks alone.
     has_ledger_confirmed_time: Mutex<bool>,
     ledger: Ledger,
@@ -153,6 +155,7 @@ impl Gateway {
         let uploader = Uploader::new(client.clone(), consortium.borrow().clone());
         Ok(Arc::new(Self {
             first_reported_heads: Mutex::default(),
+            api_pause: Arc::default(),
             clock: SharedClock::new(host.get_unix_millis()),
             has_ledger_confirmed_time: Mutex::default(),
             group_health: Mutex::default(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use prometheus_client::registry::Registry;
-use sodalis_collector::{ApprovalFollower, Collector, CollectorSettings};
+use sodalis_collector::{ApprovalFollower, Arena, Collector, CollectorSettings};
 use sodalis_host::{
     Host, ReloadSignal, Termination, shorten_time_slice, start_compute_threads,
     wait_for_termination,
@@ -46,14 +46,22 @@ impl ReportSource for Intake {
     }
 }
 
-/// Returns a runtime whose threads preempt others when they wake, so that load moves an upload less.
+/// Returns a runtime whose threads preempt others when they wake, and have an arena of their own, so that load
+/// moves an upload less.
 pub fn create_gateway_runtime() -> std::io::Result<Runtime> {
     let prepare_thread = || {
         if let Err(error) = shorten_time_slice() {
             tracing::warn!(%error, "cannot shorten a thread's time slice; load may delay uploads");
         }
     };
-    Builder::new_multi_thread().enable_all().on_thread_start(prepare_thread).build()
+    // Only the workers park. The blocking threads handle large files, and keep the common arena.
+    static ARENA: Arena = Arena::new();
+    let bind_worker = || ARENA.bind_current_thread();
+    Builder::new_multi_thread()
+        .enable_all()
+        .on_thread_start(prepare_thread)
+        .on_thread_park(bind_worker)
+        .build()
 }
 
 /// Returns [`Termination::Restart`] only if the next process can continue every output that has entries.

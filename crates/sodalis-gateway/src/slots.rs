@@ -158,6 +158,8 @@ impl Gateway {
     ) -> Result<(Box<BuiltSubmission>, RunningUpload), AbstentionCause> {
         let epoch = builder.epoch;
         let close_time = self.clock.convert_to_instant(builder.consortium.get_close_millis(epoch));
+        let _pause =
+            self.api_pause.start_pause(&builder.consortium.get_configuration(epoch).timing);
         let first_shard = Arc::new(Once::new());
         let start_build = || {
             self.start_build(builder.clone(), closed_epoch.clone(), close_time, first_shard.clone())
@@ -196,8 +198,9 @@ impl Gateway {
             }
             for action in upload.handle_timeout(close_time.elapsed()) {
                 match action {
-                    UploadAction::Send(UploadPart { shard_index, shard, completion }) => {
-                        sender.send_shard(shard_index, shard);
+                    UploadAction::Send(mut parts) => {
+                        let completion = parts.last_mut().and_then(|part| part.completion.take());
+                        sender.send_shards(parts.into_iter().map(|it| (it.shard_index, it.shard)));
                         if let Some(mut built) = completion {
                             if is_close_confirmed != Some(true) {
                                 self.wait_for_close_reports(close_time, &mut receipts).await;

@@ -37,7 +37,7 @@ use sodalis_collector::{
     Assignment, ClockAccuracy, ClockReading, CountSink, ListenerHealth, MAX_TEMPLATE_DELAY,
     SavedFile, TrafficTotals, WatchedSources, register_health_metrics,
 };
-use sodalis_detect::{Counts, EpochReport, Evidence, MemberSettings, SettingsError};
+use sodalis_detect::{ContactKey, Counts, EpochReport, Evidence, MemberSettings, SettingsError};
 use sodalis_host::Host;
 use sodalis_net::Router;
 use sodalis_net::timeouts::COLLECTOR_TIMEOUT;
@@ -58,6 +58,8 @@ use self::merger::Merger;
 use self::repeated_turns::RepeatedTurns;
 
 const MAX_QUEUE_BYTES: usize = 512 << 20;
+/// The `feature_level` from which every collector follows [`Assignment::contact_key`].
+const CONTACT_KEY_LEVEL: u32 = 2;
 /// Silence is counted in steps, so that the time for which the gateway is suspended adds only one.
 const SILENCE_STEP: Duration = COLLECTOR_TIMEOUT.checked_div(10).unwrap();
 /// Lengthens the steps while there is no separate collector. They then only detect a pause of this
@@ -172,15 +174,32 @@ impl Intake {
         let (address_space, unused_space) =
             (member.address_space.clone(), member.unused_space.clone());
         let member = watch::Sender::new(member);
-        let mut merger =
-            Merger::new(consortium.clone(), member.subscribe(), epoch, &late_batches, parallelism)?;
+        // A later change would lose the contacts, as a start does anyway.
+        let contact_key = match history.get_configuration(epoch).feature_level {
+            CONTACT_KEY_LEVEL.. => ContactKey::generate_key(),
+            _ => ContactKey::default(),
+        };
+        let mut merger = Merger::new(
+            consortium.clone(),
+            member.subscribe(),
+            epoch,
+            &late_batches,
+            parallelism,
+            contact_key,
+        )?;
         let mut open_epoch = Epoch(u64::MAX);
         if reading.accuracy != ClockAccuracy::Unsynchronized {
             open_epoch = epoch;
             merger.start_at_epoch(epoch);
         }
-        let assignment =
-            Assignment { version: 0, watched_sources: None, address_space, unused_space, timing };
+        let assignment = Assignment {
+            version: 0,
+            watched_sources: None,
+            address_space,
+            unused_space,
+            timing,
+            contact_key,
+        };
         let shared = Arc::new(Shared {
             incarnation: host.generate_public_random(),
             collector_file: SavedFile::new(host.clone()),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use prometheus_client::metrics::counter::Counter;
 use sodalis_detect::{
-    Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, Preparation, SavedWindow,
-    SettingsError,
+    ContactKey, Counts, Detector, EpochLengthMismatch, EpochReport, MemberSettings, Preparation,
+    SavedWindow, SettingsError,
 };
 use sodalis_protocol::{Configuration, Consortium, DetectionSettings, Epoch, Gap, Loss, LossCause};
 use sodalis_sketch::Parallelism;
@@ -38,6 +38,7 @@ impl Merger {
         open_epoch: Epoch,
         late_batches: &Counter,
         parallelism: Parallelism,
+        contact_key: ContactKey,
     ) -> Result<Self, SettingsError> {
         let history = consortium.borrow().clone();
         let configuration = history.get_configuration(open_epoch);
@@ -47,6 +48,7 @@ impl Merger {
             Detector::new(detection, &member.borrow_and_update(), epoch_seconds as u32)?;
         warn_about_thresholds(&member.borrow(), detection);
         detector.set_layout_key(&configuration.layout_key);
+        detector.set_contact_key(contact_key);
         detector.set_parallelism(parallelism);
         detector.record_restart();
         Ok(Self {

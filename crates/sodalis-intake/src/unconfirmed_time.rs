@@ -69,12 +69,14 @@ impl Intake {
         let shared = &self.shared;
         let mut merger = shared.merger.clone().lock_owned().await;
         let epoch = shared.get_start_epoch();
+        let contact_key = shared.assignment.lock().contact_key;
         let fresh = Merger::new(
             shared.consortium.clone(),
             shared.member.subscribe(),
             epoch,
             &shared.late_batches,
             shared.parallelism,
+            contact_key,
         );
         *merger = fresh.expect("the settings were validated when they were applied");
         merger.start_at_epoch(epoch);

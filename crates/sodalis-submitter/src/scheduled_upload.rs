@@ -9,7 +9,8 @@ use crate::UploadSchedule;
 
 #[derive(Debug, PartialEq)]
 pub enum UploadAction<P> {
-    Send(P),
+    /// The parts whose slots have the same time. Only these may share a call, however late the timer is.
+    Send(Vec<P>),
     /// Ends the upload without a header. Parts that are added from now on must come from a new
     /// build, with new shares and table seeds.
     Rebuild,
@@ -81,11 +82,16 @@ impl<P> ScheduledUpload<P> {
         was_behind: bool,
         actions: &mut Vec<UploadAction<P>>,
     ) -> Phase {
-        let is_behind = was_behind || self.parts[slot_index].is_none();
-        let parts = if is_behind { &mut self.filler } else { &mut self.parts };
-        actions.extend(parts[slot_index].take().map(UploadAction::Send));
-        if slot_index + 1 < self.parts.len() {
-            Phase::Streaming { slot_index: slot_index + 1, is_behind }
+        let slots = &self.schedule.slots;
+        let end_index = slots.partition_point(|&slot| slot <= slots[slot_index]);
+        let mut is_behind = was_behind;
+        let take_part = |index: usize| {
+            is_behind |= self.parts[index].is_none();
+            if is_behind { self.filler[index].take() } else { self.parts[index].take() }
+        };
+        actions.push(UploadAction::Send((slot_index..end_index).filter_map(take_part).collect()));
+        if end_index < self.parts.len() {
+            Phase::Streaming { slot_index: end_index, is_behind }
         } else if !is_behind {
             Phase::Finished
         } else if self.schedule.late_slot.is_some() {
@@ -100,7 +106,7 @@ impl<P> ScheduledUpload<P> {
 
     fn fill_late_slot(&mut self, actions: &mut Vec<UploadAction<P>>) -> Phase {
         match self.parts.iter_mut().map(Option::take).collect::<Option<Vec<_>>>() {
-            Some(parts) => actions.extend(parts.into_iter().map(UploadAction::Send)),
+            Some(parts) => actions.push(UploadAction::Send(parts)),
             None => actions.push(UploadAction::Abstain),
         }
         Phase::Finished
@@ -140,7 +146,7 @@ mod tests {
     #[test]
     fn parts_leave_in_their_slots_whenever_they_were_ready() {
         for ready_millis in [[0, 0, 0], [100, 150, 250], [90, 20, 200]] {
-            let expected = [100, 150, 250].map(|millis| (millis, Send("first")));
+            let expected = [100, 150, 250].map(|millis| (millis, Send(vec!["first"])));
             assert_eq!(list_actions([ready_millis, [NEVER; 3]], Some(1600)), expected);
         }
     }
@@ -153,9 +159,9 @@ mod tests {
             ([0, 0, NEVER], ["first", "first", FILLER]),
         ] {
             let mut expected: Vec<_> =
-                [100, 150, 250].into_iter().zip(streamed.map(Send)).collect();
+                [100, 150, 250].into_iter().zip(streamed.map(|part| Send(vec![part]))).collect();
             expected.push((250, Rebuild));
-            expected.extend([(); 3].map(|()| (1600, Send("second"))));
+            expected.push((1600, Send(vec!["second"; 3])));
             assert_eq!(list_actions([ready_millis, [260, 270, 1600]], Some(1600)), expected);
         }
     }
@@ -169,6 +175,6 @@ mod tests {
     #[test]
     fn schedule_without_a_late_slot_abstains_after_the_last_slot() {
         let actions = list_actions([[101, 0, 0], [260; 3]], None);
-        assert_eq!(actions[2..], [(250, Send(FILLER)), (250, Abstain)]);
+        assert_eq!(actions[2..], [(250, Send(vec![FILLER])), (250, Abstain)]);
     }
 }

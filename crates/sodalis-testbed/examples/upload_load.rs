@@ -119,9 +119,9 @@ async fn run_upload(
     let (mut sender, receipts) = uploader.start_upload_to_groups(epoch, groups);
     let send_parts = async {
         let order = configuration.create_layout(epoch).list_upload_order();
-        for (slot, shard) in slots.into_iter().zip(order) {
-            sleep_until_millis(close_millis + slot.as_millis() as u64).await;
-            sender.send_shard(shard, submission.get_shard(shard));
+        for due in Vec::from_iter(slots.into_iter().zip(order)).chunk_by(|a, b| a.0 == b.0) {
+            sleep_until_millis(close_millis + due[0].0.as_millis() as u64).await;
+            sender.send_shards(due.iter().map(|&(_, shard)| (shard, submission.get_shard(shard))));
         }
         sender.send_header(submission.header.clone());
     };

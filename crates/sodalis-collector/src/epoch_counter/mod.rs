@@ -43,7 +43,7 @@ struct PendingCounts {
 
 impl PendingCounts {
     fn new(assignment: Arc<Assignment>, reading: Reading, epoch: Epoch) -> Self {
-        let counter = Counter::new(&assignment.address_space, &assignment.unused_space);
+        let counter = assignment.create_counter();
         let (traffic, last_flush) = (TrafficTotals::default(), reading.instant);
         Self { assignment, reading, epoch, counter, traffic, last_flush }
     }

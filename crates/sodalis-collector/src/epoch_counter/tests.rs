@@ -111,6 +111,7 @@ impl TestListener {
     fn from_start(start: ListenerStart) -> Self {
         let space = vec!["10.0.0.0/16".parse().unwrap()];
         let assignment = Arc::new(Assignment {
+            contact_key: Default::default(),
             version: 0,
             address_space: space.clone(),
             unused_space: space,

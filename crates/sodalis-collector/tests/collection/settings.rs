@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use sodalis_collector::CountSink;
 use sodalis_detect::MemberPolicy;
+use sodalis_flow::FlowRecord;
 use sodalis_protocol::ledger::Status;
+use sodalis_protocol::rpc::encode_message;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, DetectionSettings, Epoch, LossCause};
 
@@ -222,5 +224,52 @@ async fn loss_is_marked_in_each_epoch_that_repeats_a_turn_of_its_window() {
             gateway.intake.record_outcome(epoch, !is_withheld);
         }
         assert_eq!(marked_indexes, [0, 13, 29], "cause={cause:?}");
+    }
+}
+
+/// A collector of release 0.4.0 ignores the key.
+#[tokio::test(start_paused = true)]
+async fn collectors_and_detector_share_a_secret_contact_key_from_feature_level_2_on() {
+    let create_record = |source: [u8; 4], destination: [u8; 4], ports: [u16; 2]| FlowRecord {
+        src_addr: source.into(),
+        dst_addr: destination.into(),
+        protocol: Some(17),
+        src_port: Some(ports[0]),
+        dst_port: Some(ports[1]),
+        packets: Some(200),
+        bytes: Some(200 * 76),
+        sampling_interval: std::num::NonZeroU32::new(1000),
+        duration_millis: Some(0),
+        ..FlowRecord::EMPTY
+    };
+    let (client, server) = ([10, 0, 1, 1], [45, 0, 0, 7]);
+    for feature_level in [1, 2] {
+        let mut gateway = TestGateway::start_with_detection(DetectionSettings::default());
+        let keys = TestConsortium::with_changes(5, |it| {
+            (it.feature_level, it.timing.epoch_seconds) = (feature_level, EPOCH_SECONDS);
+        });
+        gateway.consortium.send_replace(keys.consortium);
+        gateway.restart_gateway();
+        let (uplink, task) = gateway.connect_uplink().await;
+        let mut counter = uplink.get_assignment().unwrap().0.create_counter();
+        let request = [create_record(client, server, [40_000, 123])];
+        counter.add_records(&request);
+        let is_public =
+            encode_message(&counter.take_counts()) == encode_message(&count_records(&request));
+        assert_eq!(is_public, feature_level == 1);
+        let mut prefixes = Vec::new();
+        for index in 0..8 {
+            tokio::time::sleep(Duration::from_secs(EPOCH_SECONDS)).await;
+            counter.add_records(&request);
+            for number in 0..if index == 7 { 250 } else { 0 } {
+                counter.add_records(&[create_record([45, number, 0, 7], client, [123, 40_000])]);
+            }
+            uplink.push_counts(FIRST_EPOCH + index, counter.take_counts());
+            uplink.advance_watermark(LISTENER, FIRST_EPOCH + index + 1);
+            prefixes = gateway.close_epoch(FIRST_EPOCH + index).await.1;
+        }
+        drop(task);
+        let has_server = prefixes.contains(&"45.0.0.0/24".to_owned());
+        assert_eq!((prefixes.len(), has_server), (249, false), "feature_level={feature_level}");
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use sodalis_collector::{
-    Assignment, Collector, CollectorSettings, CountSink, ForwardSettings, ListenerHealth,
+    Arena, Assignment, Collector, CollectorSettings, CountSink, ForwardSettings, ListenerHealth,
     TrafficTotals,
 };
 use sodalis_detect::Counts;
@@ -322,4 +322,48 @@ async fn restarted_collector_remembers_an_exporter_without_real_durations() {
         assert_eq!(list_listeners(&gateway)[0].exporters[0].counters.records_without_times, 1);
         collector.stop_listeners().await;
     }
+}
+
+/// Records the arena of each thread that advances a watermark.
+struct ArenaRecorder(Intake, parking_lot::Mutex<Vec<u32>>);
+
+impl CountSink for ArenaRecorder {
+    fn get_assignment(&self) -> Option<(Arc<Assignment>, u64)> {
+        self.0.get_assignment()
+    }
+
+    fn is_time_uncertain(&self) -> bool {
+        false
+    }
+
+    fn push_counts(&self, _: Epoch, _: Counts) {}
+
+    fn add_traffic(&self, _: TrafficTotals) {}
+
+    fn record_loss(&self, _: Epoch, _: LossCause) {}
+
+    fn advance_watermark(&self, _: SocketAddr, _: Epoch) {
+        self.1.lock().push(Arena::get_current_index());
+    }
+
+    fn update_health(&self, _: ListenerHealth) {}
+}
+
+#[tokio::test]
+async fn listeners_have_an_arena_that_no_other_thread_gets() {
+    let gateway = TestGateway::start_gateway();
+    let sink = Arc::new(ArenaRecorder(gateway.intake.clone(), Default::default()));
+    let _collector =
+        Collector::start_listeners(&create_settings(), gateway.host.clone(), sink.clone()).unwrap();
+    wait_until("the listener counts", || !sink.1.lock().is_empty()).await;
+    // jemalloc assigns up to four arenas for each core, and reuses that of a thread that has ended.
+    let thread_count = 4 * std::thread::available_parallelism().unwrap().get();
+    let barrier = std::sync::Barrier::new(thread_count);
+    let read_index = || (Arena::get_current_index(), barrier.wait()).0;
+    let indexes = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..thread_count).map(|_| scope.spawn(read_index)));
+        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+    });
+    let listener_index = sink.1.lock()[0];
+    assert!(indexes.iter().all(|&it| it < listener_index), "{listener_index} against {indexes:?}");
 }

@@ -21,7 +21,8 @@ use crate::count::classify::{
 };
 use crate::count::connection_records::ConnectionRecords;
 use crate::flood::classify::{Purpose, classify_record, get_packet_bytes};
-use crate::flood::contacts::{hash_peer, hash_server, is_voluntary, tag_datagram_contact};
+use crate::flood::contact_key::ContactKey;
+use crate::flood::contacts::{is_voluntary, tag_datagram_contact};
 use crate::flood::feeds::{FeedRecorder, FeedRun};
 use crate::flood::row::FlowKind;
 
@@ -213,9 +214,9 @@ impl<F: AddressFamily> FamilyCounts<F> {
     }
 
     #[inline(always)]
-    fn add_server(&mut self, source: F::Address) {
+    fn add_server(&mut self, source: F::Address, key: &ContactKey) {
         self.established_hosts.push(Unaligned(F::get_host(source)));
-        self.contacts.push(Unaligned(hash_server(F::get_host(source).into())));
+        self.contacts.push(Unaligned(key.hash_server(F::get_host(source).into())));
     }
 
     /// The next interval is probably similar, so its vectors get a capacity that saves copying.
@@ -269,10 +270,10 @@ impl Counts {
     }
 
     #[inline(always)]
-    fn add_server(&mut self, source: IpAddr) {
+    fn add_server(&mut self, source: IpAddr, key: &ContactKey) {
         match source {
-            IpAddr::V4(source) => self.ipv4.add_server(source.to_bits()),
-            IpAddr::V6(source) => self.ipv6.add_server(source.to_bits()),
+            IpAddr::V4(source) => self.ipv4.add_server(source.to_bits(), key),
+            IpAddr::V6(source) => self.ipv6.add_server(source.to_bits(), key),
         }
     }
 
@@ -332,6 +333,11 @@ impl Counter {
         }
     }
 
+    /// The detector needs the same `key`.
+    pub fn set_contact_key(&mut self, key: ContactKey) {
+        (self.ipv4.contact_key, self.ipv6.contact_key) = (key, key);
+    }
+
     /// States that the following records are from `exporter`. A new one gets a warm-up of its own.
     pub fn set_exporter(&mut self, exporter: impl Into<ExporterId>) {
         let exporter = exporter.into();
@@ -365,8 +371,8 @@ impl Counter {
 
     /// Adds `records`, and `omitted`, whose keys all meet [`crate::is_omittable`].
     pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
-        let has_omitted = omitted.totals.record_count > 0;
-        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_server(source));
+        let (has_omitted, key) = (omitted.totals.record_count > 0, self.ipv4.contact_key);
+        omitted.tcp_sources.iter().for_each(|&source| self.counts.add_server(source, &key));
         let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
         let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
         *has_records |= has_omitted || !records.is_empty();
@@ -410,7 +416,7 @@ impl Counter {
         };
         visit_matching_records(records, is_sampled, |record| {
             if is_established(record) & is_server_data(record) {
-                self.counts.add_server(record.src_addr);
+                self.counts.add_server(record.src_addr, &key);
             }
         });
     }
@@ -434,6 +440,7 @@ impl Counter {
 struct Space<F: AddressFamily> {
     all: RangeSet<F::Address>,
     unused: RangeSet<F::Address>,
+    contact_key: ContactKey,
     /// Selects the single TCP segments and DNS answers that are kept.
     segment_phase: Cell<u32>,
     /// The latest destination of a SYN that is the member's, and its [`IS_UNUSED`] bit.
@@ -446,6 +453,7 @@ impl<F: AddressFamily> Space<F> {
         Self {
             all: RangeSet::from_prefixes::<F>(all_prefixes, |address| address),
             unused: RangeSet::from_prefixes::<F>(unused_space.iter().copied(), |address| address),
+            contact_key: ContactKey::default(),
             segment_phase: Cell::new(0),
             last_syn_target: Cell::new(None),
         }
@@ -473,7 +481,7 @@ impl<F: AddressFamily> Space<F> {
             && is_voluntary(record)
         {
             let (host, prefix) = (F::get_host(destination), F::get_destination_prefix(source));
-            let contact = hash_peer(host.into(), prefix);
+            let contact = self.contact_key.hash_peer(host.into(), prefix);
             counts.contacts.push(Unaligned(contact));
             counts.datagram_contacts.extend(tag_datagram_contact(record, contact).map(Unaligned));
         }

@@ -275,7 +275,7 @@ fn judge_senders<F: AddressFamily>(
                     if suspicion.may_be_requested && context.contacts.is_sampled() {
                         survey
                             .dropped_contacts
-                            .extend(context.contacts.list_dropped_contacts(&rows));
+                            .extend(context.contacts.list_dropped_contacts(&rows, context.rules));
                     }
                     survey.crowds.add_suspect(scope.get_key(&rows[0]), &rows, &suspicion);
                     let mut add_suspect = |shape, suspicion| {

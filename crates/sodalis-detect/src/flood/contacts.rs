@@ -20,6 +20,7 @@ use super::classify::{
     MAX_EMPTY_SEGMENT_BYTES, Purpose, QUIC_PORT, classify_record, get_packet_bytes,
     is_reflection_port,
 };
+use super::contact_key::{ContactKey, IS_SERVER};
 use super::row::{FloodRow, FlowKind};
 use super::watched_contacts::WatchedContacts;
 use crate::address::AddressFamily;
@@ -33,8 +34,6 @@ const SLOT_BYTES: usize = 5;
 const FILTER_BUDGET_DIVISOR: usize = 30;
 /// The watched contacts are at most this part of a table of requests.
 const WATCH_CAPACITY_DIVISOR: usize = 32;
-/// Set in the contacts of servers. They are many, and a collision with one would excuse any suspect.
-const IS_SERVER: u32 = 1 << 31;
 /// Set in those of [`FamilyCounts::datagram_contacts`] that are of [`ContactKind::Request`].
 const IS_REQUEST: u32 = 1 << 31;
 
@@ -90,20 +89,6 @@ pub fn tag_datagram_contact(record: &FlowRecord, contact: u32) -> Option<u32> {
         .then_some(contact | (u32::from(kind == ContactKind::Request) * IS_REQUEST))
 }
 
-/// Returns the contact of the server `host`.
-#[inline(always)]
-pub fn hash_server(host: u64) -> u32 {
-    hash_peer(host, u64::MAX) | IS_SERVER
-}
-
-/// Returns the contact of `host` and the member's prefix at `own_prefix`. Collectors and the gateway
-/// must agree on it, so it uses no library hash that may change.
-#[inline(always)]
-pub fn hash_peer(host: u64, own_prefix: u64) -> u32 {
-    let mixed = host.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ own_prefix;
-    ((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 33) as u32
-}
-
 /// Returns whether the outbound `record` is a request or data. A flood's victim sends the other
 /// records too: SYN-ACKs, resets, bare ACKs, ICMP errors and the answers of its servers.
 pub fn is_voluntary(record: &FlowRecord) -> bool {
@@ -117,17 +102,18 @@ pub fn is_voluntary(record: &FlowRecord) -> bool {
 }
 
 /// Returns the contact of the sender of `rows` as a server, if its data would excuse them.
-fn find_server_contact<F: AddressFamily>(rows: &[FloodRow<F>]) -> Option<u32> {
+fn find_server_contact<F: AddressFamily>(rows: &[FloodRow<F>], rules: &Rules) -> Option<u32> {
     matches!(rows[0].vector, Vector::SynAck | Vector::TcpReply)
-        .then(|| hash_server(rows[0].get_host()))
+        .then(|| rules.contact_key.hash_server(rows[0].get_host()))
 }
 
 /// Returns the contact that would excuse `row`, if it `is_unknown` to both tables that could have it.
 fn find_unknown_peer<F: AddressFamily>(
     row: &FloodRow<F>,
+    rules: &Rules,
     is_unknown: impl Fn(ContactKind, u32) -> bool,
 ) -> Option<u32> {
-    let contact = hash_peer(row.get_host(), row.get_destination_prefix());
+    let contact = rules.contact_key.hash_peer(row.get_host(), row.get_destination_prefix());
     let kinds = [ContactKind::from_row(row), ContactKind::Connection];
     kinds.into_iter().all(|kind| is_unknown(kind, contact)).then_some(contact)
 }
@@ -156,8 +142,10 @@ impl ContactFilter {
 
     /// Returns the index of the word of `contact`, and the mask of its bits.
     fn locate_contact(&self, contact: u32) -> (usize, u64) {
-        let hash_contact =
-            |index: usize| hash_peer(u64::from(contact) ^ self.seeds[index], self.seeds[index + 2]);
+        let hash_contact = |index: usize| {
+            ContactKey::default()
+                .hash_peer(u64::from(contact) ^ self.seeds[index], self.seeds[index + 2])
+        };
         let mask =
             [0, 6, 12].iter().fold(0, |mask, shift| mask | 1 << (hash_contact(1) >> shift & 63));
         (hash_contact(0) as usize % self.words.len(), mask)
@@ -280,6 +268,7 @@ impl Contacts {
     pub fn list_dropped_contacts<F: AddressFamily>(
         &self,
         rows: &[FloodRow<F>],
+        rules: &Rules,
     ) -> Vec<DroppedContact> {
         let mut contacts = Vec::new();
         for is_matched in [true, false] {
@@ -290,8 +279,8 @@ impl Contacts {
                 })
             };
             let server =
-                find_server_contact(rows).filter(|&it| is_dropped(ContactKind::Server, it));
-            let peers = rows.iter().filter_map(|row| find_unknown_peer(row, is_dropped));
+                find_server_contact(rows, rules).filter(|&it| is_dropped(ContactKind::Server, it));
+            let peers = rows.iter().filter_map(|row| find_unknown_peer(row, rules, is_dropped));
             contacts
                 .extend(peers.chain(server).map(|contact| DroppedContact { contact, is_matched }));
         }
@@ -346,8 +335,9 @@ impl Contacts {
             rows.iter().all(|row| row.get_span().oldest > age.saturating_mul(TICKS_PER_EPOCH))
         };
         (has_outbound_flows && self.restart_age.is_some_and(precedes_restart))
-            || find_server_contact(rows).is_some_and(|it| is_uncovered(ContactKind::Server, it))
-            || rows.iter().all(|row| find_unknown_peer(row, is_uncovered).is_some())
+            || find_server_contact(rows, rules)
+                .is_some_and(|it| is_uncovered(ContactKind::Server, it))
+            || rows.iter().all(|row| find_unknown_peer(row, rules, is_uncovered).is_some())
     }
 
     /// Returns whether a table has been full, and keeps only a sample.

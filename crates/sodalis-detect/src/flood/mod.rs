@@ -15,6 +15,7 @@ mod attribution;
 pub mod buckets;
 mod bursts;
 pub mod classify;
+pub mod contact_key;
 pub mod contacts;
 mod crowds;
 pub mod destinations;

@@ -3,7 +3,6 @@
 use sodalis_sketch::Vector;
 
 use super::classify::{Purpose, QUIC_PORT};
-use super::contacts::{hash_peer, hash_server};
 use super::partition::EpochContext;
 use super::profile::{Flows, Profile, Size};
 use super::row::{FloodRow, compute_mean_packets, sum_samples};
@@ -176,8 +175,14 @@ impl<F: AddressFamily> Case<'_, F> {
     }
 
     fn is_innocent(&self) -> bool {
-        let Self { rows, sender, profile, shape, context: EpochContext { contacts, .. }, .. } =
-            self;
+        let Self {
+            rows,
+            sender,
+            profile,
+            shape,
+            context: EpochContext { contacts, rules, .. },
+            ..
+        } = self;
         let has_mixed_lengths = profile.length.is_none() && !profile.has_similar_lengths;
         let is_known_peer = sender.history.is_established && sender.history.has_carried_data;
         let is_excused = match profile.purpose {
@@ -199,12 +204,15 @@ impl<F: AddressFamily> Case<'_, F> {
             // A poller walks through an agent's tables, and an attacker repeats the request with the longest answer.
             Purpose::Amplified if rows[0].vector == Vector::Snmp => has_mixed_lengths,
             _ if matches!(rows[0].vector, Vector::SynAck | Vector::TcpReply) => {
-                is_known_peer || contacts.contains_contact(hash_server(rows[0].get_host()))
+                is_known_peer
+                    || contacts.contains_contact(rules.contact_key.hash_server(rows[0].get_host()))
             }
             _ => false,
         };
         let is_requested = |row: &FloodRow<F>| {
-            contacts.contains_contact(hash_peer(row.get_host(), row.get_destination_prefix()))
+            contacts.contains_contact(
+                rules.contact_key.hash_peer(row.get_host(), row.get_destination_prefix()),
+            )
         };
         let is_excused = is_excused || (*shape != Shape::Control && rows.iter().any(is_requested));
         sender.carries_data || (is_excused && !self.is_crafted())

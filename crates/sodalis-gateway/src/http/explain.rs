@@ -160,7 +160,7 @@ pub async fn explain_prefix(
 async fn read_history(views: &MaterializedViews, prefix: IpNet) -> ApiResult<AddressHistory> {
     AddressHistory::check_prefix(prefix).map_err(ApiError::from_invalid_request)?;
     let store = views.store.clone();
-    let history = views.gateway.host.run_blocking(move || store.addresses.read_history(prefix));
+    let history = views.gateway.run_api_job(move || store.addresses.read_history(prefix));
     history.await.map_err(ApiError::from_unavailability)
 }
 
@@ -192,7 +192,7 @@ async fn search_releases(
             read_bytes += body.len();
             let host = history.prefix;
             let source =
-                gateway.host.run_blocking(move || Findings::find_encoded_source(&body, host)).await;
+                gateway.run_api_job(move || Findings::find_encoded_source(&body, host)).await;
             if let Some(source) = source.map_err(ApiError::from_unavailability)? {
                 let EpochSummary { epoch, start, hash, .. } = gateway.summarize_entry(&entry);
                 let signed_by = entry.signatures.into_keys().collect();

@@ -1,6 +1,6 @@
 //! The HTTP API and dashboard for the member's own operators. `openapi.yaml` describes the API.
 //!
-//! One low-priority thread serves all clients, so that a submission takes precedence. The limits of
+//! One low-priority thread serves all clients, and pauses while a submission is built. The limits of
 //! [`accept_connections`], `budget` and `documents` bound their memory.
 
 mod access;
@@ -74,9 +74,10 @@ pub async fn serve_api(
     tokens: Option<ApiTokens>,
 ) -> std::io::Result<()> {
     views.reloader.api_tokens.send_replace(tokens.map(Arc::new));
+    let pause = views.gateway.api_pause.clone();
     let api = Api {
         views,
-        enforcement_pool: Arc::new(enforcement_pool::EnforcementPool::new()?),
+        enforcement_pool: Arc::new(enforcement_pool::EnforcementPool::new(pause.clone())?),
         token_lock: Default::default(),
         main_runtime: tokio::runtime::Handle::current(),
         budget: Default::default(),
@@ -141,7 +142,11 @@ pub async fn serve_api(
         .route_layer(map_response(forbid_caching))
         .merge(assets::create_asset_router());
     let listener = listener.into_std()?;
-    let serve =
-        async { match accept_connections(TcpListener::from_std(listener)?, router).await {} };
+    let serve = async move {
+        tokio::select! {
+            never = pause.block_runtime_in_pauses() => match never {},
+            never = accept_connections(TcpListener::from_std(listener)?, router) => match never {},
+        }
+    };
     sodalis_host::run_at_low_priority("api", MAX_BLOCKING_THREAD_COUNT, serve).await
 }

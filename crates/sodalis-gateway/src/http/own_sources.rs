@@ -68,7 +68,7 @@ pub async fn export_own_sources(
     let (store, space) = (views.store.clone(), views.own_sources.get_address_space());
     let list_hosts = move || store.addresses.list_hosts(&space, first_epoch);
     let read = async {
-        views.gateway.host.run_blocking(list_hosts).await.map_err(ApiError::from_unavailability)
+        views.gateway.run_api_job(list_hosts).await.map_err(ApiError::from_unavailability)
     };
     let RangeReleases { searched, missing, hosts } = use_history(&api, read).await?;
 

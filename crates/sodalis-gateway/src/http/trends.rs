@@ -63,9 +63,9 @@ async fn read_trends<T: Send + 'static>(
     api: &Api,
     read: impl FnOnce(&Trends) -> anyhow::Result<T> + Send + 'static,
 ) -> ApiResult<Json<T>> {
-    let (host, store) = (&api.views.gateway.host, api.views.store.clone());
+    let (gateway, store) = (&api.views.gateway, api.views.store.clone());
     let read_store = async {
-        let output = host.run_blocking(move || read(&store.trends)).await;
+        let output = gateway.run_api_job(move || read(&store.trends)).await;
         output.map(Json).map_err(ApiError::from_unavailability)
     };
     use_history(api, read_store).await

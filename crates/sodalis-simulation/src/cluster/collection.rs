@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sodalis_collector::{Assignment, CountSink, Uplink};
-use sodalis_detect::{Counter, Counts, MemberSettings};
+use sodalis_detect::{Counts, MemberSettings};
 use sodalis_flow::FlowRecord;
 use sodalis_gateway::Gateway;
 use sodalis_intake::{Intake, IntakeParameters};
@@ -71,7 +71,7 @@ async fn receive_records(process: &Process, member: &Name, uplink: &Uplink) {
 
 /// Each host probes ten unused addresses.
 fn count_probes(assignment: &Assignment, hosts: impl Iterator<Item = IpAddr>) -> Counts {
-    let mut counter = Counter::new(&assignment.address_space, &assignment.unused_space);
+    let mut counter = assignment.create_counter();
     for host in hosts {
         let targets = assignment.unused_space[usize::from(host.is_ipv6())].hosts().skip(1).take(10);
         counter.add_records(&Vec::from_iter(targets.map(|target| FlowRecord {

@@ -148,6 +148,15 @@ fn filler_has_the_times_and_sizes_of_real_shards_and_is_in_no_submission() {
 
 /// Returns the sorted calls of the first epoch that arrive before the late slot, and the later ones.
 fn list_upload_calls(extra_host_count: u16, report_delay_millis: u64) -> [Vec<UploadCall>; 2] {
+    list_delayed_upload_calls(extra_host_count, report_delay_millis, 0)
+}
+
+/// Like [`list_upload_calls`], if no timer fires for `timer_delay_millis` from just before the first slot on.
+fn list_delayed_upload_calls(
+    extra_host_count: u16,
+    report_delay_millis: u64,
+    timer_delay_millis: u64,
+) -> [Vec<UploadCall>; 2] {
     let mut calls = [Vec::new(), Vec::new()];
     run_simulation(0, async |world| {
         let fixture = Fixture::start_servers(&world, |fixture| {
@@ -155,6 +164,8 @@ fn list_upload_calls(extra_host_count: u16, report_delay_millis: u64) -> [Vec<Up
             state.extra_host_count = extra_host_count;
             state.report_delays.insert(FIRST_EPOCH, Duration::from_millis(report_delay_millis));
         });
+        fixture.sleep_until(FIRST_EPOCH, 140).await;
+        tokio::time::advance(Duration::from_millis(timer_delay_millis)).await;
         for (calls, end_millis) in calls.iter_mut().zip([1000, 3000]) {
             fixture.sleep_until(FIRST_EPOCH, end_millis).await;
             calls.append(&mut fixture.state.lock().upload_calls);
@@ -164,7 +175,17 @@ fn list_upload_calls(extra_host_count: u16, report_delay_millis: u64) -> [Vec<Up
     calls
 }
 
-/// The simulated timer is never delayed, so the slots alone decide which shards share a call.
+#[test]
+fn delayed_timer_merges_no_calls() {
+    for report_delay_millis in [0, 500] {
+        let expected = list_upload_calls(0, report_delay_millis);
+        for timer_delay_millis in [40, 80, 200] {
+            let actual = list_delayed_upload_calls(0, report_delay_millis, timer_delay_millis);
+            assert_eq!(actual, expected, "timer_delay_millis={timer_delay_millis}");
+        }
+    }
+}
+
 #[test]
 fn upload_calls_have_the_same_shards_and_lengths_whatever_the_traffic() {
     let [on_time_calls, _] = list_upload_calls(0, 0);

@@ -34,7 +34,7 @@ const FAILURE_COUNT_FOR_WARNING: u32 = 3;
 /// What the gateway hands to an upload.
 #[derive(Clone)]
 pub enum Input {
-    Shard(usize, Arc<SplitShard>),
+    Shards(Vec<(usize, Arc<SplitShard>)>),
     Header(Arc<Signed<SubmissionHeader>>),
 }
 
@@ -147,6 +147,11 @@ impl UploadDriver {
                     Action::SendHeader { .. } => _ = guards.insert(None, guard),
                 }
             }
+            // Each input gets its own calls. Otherwise a delay of this task would merge two slots.
+            if !new_inputs.is_empty() {
+                self.handle_input(new_inputs.remove(0));
+                continue;
+            }
             if calls.is_empty() && !has_more_inputs {
                 return None;
             }
@@ -167,7 +172,6 @@ impl UploadDriver {
                 },
                 input_count = inputs.recv_many(&mut new_inputs, usize::MAX), if has_more_inputs => {
                     has_more_inputs = input_count > 0;
-                    self.handle_inputs(&mut new_inputs);
                 }
                 Ok(()) = progress.changed() => {}
                 Ok(()) = unreachable_groups.changed() => {}
@@ -239,27 +243,23 @@ impl UploadDriver {
         }
     }
 
-    fn handle_inputs(&mut self, inputs: &mut Vec<Input>) {
+    fn handle_input(&mut self, input: Input) {
         self.state.handle_roster(self.uploader.rosters.lock()[self.group].clone());
-        let (mut built_shards, mut new_header) = (Vec::new(), None);
-        for input in inputs.drain(..) {
-            match input {
-                Input::Shard(index, shard) => {
-                    self.shards.insert(index, shard);
-                    built_shards.push(index);
+        match input {
+            Input::Shards(shards) => {
+                if self.sends_shares {
+                    self.state.handle_built_shards(&Vec::from_iter(shards.iter().map(|it| it.0)));
                 }
-                Input::Header(header) => new_header = Some(header),
+                self.shards.extend(shards);
             }
-        }
-        if self.sends_shares {
-            self.state.handle_built_shards(&built_shards);
-        }
-        if let Some(header) = new_header {
-            let members = &self.uploader.consortium.get_configuration(self.epoch).members;
-            // The spare has nothing to report before the certificate, which replaces this poll.
-            let delay = if self.sends_shares { Duration::ZERO } else { self.get_poll_duration() };
-            self.state.handle_header(members.range(..header.member.clone()).count(), delay);
-            (self.header, self.header_time) = (Some(header), Instant::now());
+            Input::Header(header) => {
+                let members = &self.uploader.consortium.get_configuration(self.epoch).members;
+                // The spare has nothing to report before the certificate, which replaces this poll.
+                let delay =
+                    if self.sends_shares { Duration::ZERO } else { self.get_poll_duration() };
+                self.state.handle_header(members.range(..header.member.clone()).count(), delay);
+                (self.header, self.header_time) = (Some(header), Instant::now());
+            }
         }
     }
 

@@ -65,8 +65,10 @@ pub struct UploadSender {
 }
 
 impl UploadSender {
-    pub fn send_shard(&mut self, index: usize, shard: SplitShard) {
-        self.send_input(Input::Shard(index, Arc::new(shard)));
+    /// Takes `shards` with their indexes. Those for one node share a call, which has no other shards.
+    pub fn send_shards(&mut self, shards: impl IntoIterator<Item = (usize, SplitShard)>) {
+        let shards = shards.into_iter().map(|(index, shard)| (index, Arc::new(shard)));
+        self.send_input(Input::Shards(shards.collect()));
     }
 
     /// Completes the submission. Without this call, the shards are delivered and never accepted.
@@ -76,9 +78,7 @@ impl UploadSender {
 
     /// Sends all shards of `submission`, and its header.
     pub fn send_submission(mut self, submission: &Submission) {
-        for index in 0..submission.components.len() {
-            self.send_shard(index, submission.get_shard(index));
-        }
+        self.send_shards((0..submission.components.len()).map(|it| (it, submission.get_shard(it))));
         self.send_header(submission.header.clone());
     }
 

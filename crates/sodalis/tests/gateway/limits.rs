@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use sodalis_collector::{Arena, CountSink};
 use sodalis_net::http::MAX_CONNECTION_COUNT;
 
 use crate::support::*;
@@ -104,4 +105,32 @@ fn api_threads_and_output_commands_have_a_low_priority_that_cannot_starve() {
     let mut stats =
         threads.filter_map(|thread| std::fs::read_to_string(thread.ok()?.path().join("stat")).ok());
     assert!(stats.any(|stat| stat.contains(" (api) ") && get_priority(&stat) == EXPECTED));
+}
+
+/// A busy machine can only delay an answer further, and then a later epoch has the pause.
+#[test]
+fn api_answers_no_request_between_a_close_and_the_last_slot() {
+    let gateway = TestGateway::start_gateway("");
+    gateway.synchronize_clock(8500);
+    let epoch_millis = gateway.keys.consortium.get_latest().timing.get_epoch_millis();
+    let get_phase_millis = || gateway.intake.get_assignment().unwrap().1 % epoch_millis;
+    wait_until("a request waits from before the first slot until the last", || {
+        let start_millis = get_phase_millis();
+        (start_millis < 150).then(|| gateway.fetch_text("/healthz"))?;
+        (get_phase_millis() >= start_millis.max(140) + 100).then_some(())
+    });
+}
+
+#[test]
+fn workers_of_a_gateway_have_an_arena_that_its_blocking_threads_do_not_get() {
+    let runtime = sodalis_gateway::create_gateway_runtime().unwrap();
+    let read_index = || runtime.block_on(runtime.spawn(async { Arena::get_current_index() }));
+    // jemalloc assigns up to four arenas for each core.
+    let common_count = 4 * std::thread::available_parallelism().unwrap().get() as u32;
+    wait_until("a worker has its own arena", || {
+        (read_index().unwrap() >= common_count).then_some(())
+    });
+    assert!(
+        runtime.block_on(runtime.spawn_blocking(Arena::get_current_index)).unwrap() < common_count
+    );
 }

@@ -12,7 +12,6 @@ use ipnet::IpNet;
 use prometheus_client::registry::Registry;
 use serde_json::Value;
 use sodalis_collector::{Collector, CountSink};
-use sodalis_detect::Counter;
 use sodalis_gateway::http::{ApiTokens, serve_api};
 use sodalis_gateway::{Gateway, GatewayConfig, GatewayParameters, MaterializedViews, ReportSource};
 use sodalis_generator::{Exporter, FlowRecord, Format, UdpSink};
@@ -442,7 +441,7 @@ impl TestGateway {
             self.gateway.get_ledger().get_head().next_epoch,
             self.intake.get_assignment().unwrap(),
         );
-        let mut counter = Counter::new(&assignment.address_space, &assignment.unused_space);
+        let mut counter = assignment.create_counter();
         counter.set_arrival(assignment.timing.get_epoch_millis() - 1);
         for (index, records) in (0..).zip(records) {
             counter.set_exporter(std::net::IpAddr::from([192, 0, 2, index]));
