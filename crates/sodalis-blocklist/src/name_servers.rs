@@ -1,5 +1,6 @@
 //! The name servers without which a member's customers could resolve no names.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -42,22 +43,36 @@ pub enum RootZoneError {
     InvalidAddress { line_number: usize, text: String },
     #[error("the file has no A or AAAA record; expected the root zone in master file format")]
     NoAddress,
+    #[error(
+        "the file has only the root's own name servers; expected the root zone, not the root hints"
+    )]
+    RootHints,
+    #[error("the file's NSEC records end before {next_name:?}, as after an incomplete download")]
+    Truncated { next_name: String },
 }
 
 /// Returns the addresses of the A and AAAA records in a zone file (RFC 1035, section 5.1). In the
 /// root zone, they are those of all root and TLD name servers.
 pub fn parse_root_zone(text: &str) -> Result<Vec<IpNet>, RootZoneError> {
-    let mut addresses = Vec::new();
+    let (mut addresses, mut owner, mut has_tld_server) = (Vec::new(), "", false);
+    // Each NSEC record names the owner of the next, and the last one names the root.
+    let (mut nsec_owners, mut next_names) = (BTreeSet::from([".".to_owned()]), BTreeSet::new());
     for (line, line_number) in text.lines().zip(1..) {
         let record = line.split(';').next().unwrap_or_default();
         let has_owner = !record.starts_with(char::is_whitespace);
+        owner = record.split_whitespace().next().filter(|_| has_owner).unwrap_or(owner);
         let is_ttl_or_class = |word: &&str| {
             word.starts_with(|first: char| first.is_ascii_digit())
                 || word.eq_ignore_ascii_case("IN")
         };
         let mut words =
             record.split_whitespace().skip(has_owner.into()).skip_while(is_ttl_or_class);
-        if words.next().is_some_and(|kind| matches!(&*kind.to_ascii_uppercase(), "A" | "AAAA")) {
+        let kind = words.next().unwrap_or_default().to_ascii_uppercase();
+        if kind == "NSEC" {
+            nsec_owners.insert(normalize_name(owner));
+            next_names.extend(words.next().map(normalize_name));
+        } else if matches!(&*kind, "A" | "AAAA") {
+            has_tld_server |= !normalize_name(owner).ends_with(".root-servers.net.");
             let text = words.next().unwrap_or_default().to_owned();
             let address = text.parse::<IpAddr>();
             let address =
@@ -67,7 +82,17 @@ pub fn parse_root_zone(text: &str) -> Result<Vec<IpNet>, RootZoneError> {
     }
     addresses.sort_unstable();
     addresses.dedup();
-    if addresses.is_empty() { Err(RootZoneError::NoAddress) } else { Ok(addresses) }
+    match next_names.difference(&nsec_owners).next().cloned() {
+        _ if addresses.is_empty() => Err(RootZoneError::NoAddress),
+        Some(next_name) => Err(RootZoneError::Truncated { next_name }),
+        None if !has_tld_server => Err(RootZoneError::RootHints),
+        None => Ok(addresses),
+    }
+}
+
+/// Returns `name` in lower case and with its final dot, which a file with the root as its origin may omit.
+fn normalize_name(name: &str) -> String {
+    format!("{}.", name.trim_end_matches(['.', '@']).to_ascii_lowercase())
 }
 
 #[cfg(test)]
@@ -102,11 +127,22 @@ mod tests {
             a.nic.example.\t172800\tIN\tA\t11.0.0.53\r\n\
             \t\t172800 aaaa 2a00:1::53 ; same owner\n\
             a A 11.0.0.53\n\
-            example. 86400 IN NSEC other. NS A AAAA\n";
+            example. 86400 IN NSEC . NS A AAAA\n";
         let expected = ["11.0.0.53/32", "2a00:1::53/128"].map(|text| text.parse().unwrap());
         assert_eq!(parse_root_zone(text), Ok(expected.to_vec()));
         assert_eq!(parse_root_zone("<html>Not Found</html>"), Err(RootZoneError::NoAddress));
         let error = parse_root_zone("\na.nic.example. A 11.0.").unwrap_err();
         assert_eq!(error.to_string(), "line 2: \"11.0.\" is not an IP address");
+    }
+
+    #[test]
+    fn root_hints_and_an_incomplete_zone_are_refused() {
+        let hints = ". NS A.ROOT-SERVERS.NET.\nA.ROOT-SERVERS.NET. 3600000 A 198.41.0.4\n";
+        assert_eq!(parse_root_zone(hints), Err(RootZoneError::RootHints));
+        let start =
+            format!("{hints}. NSEC aaa. NS\naaa. NS a\n  NSEC zw. NS\na.nic.aaa. A 11.0.0.53\n");
+        let expected = RootZoneError::Truncated { next_name: "zw.".to_owned() };
+        assert_eq!(parse_root_zone(&start), Err(expected));
+        assert_eq!(parse_root_zone(&(start + "ZW NSEC . NS")).map(|it| it.len()), Ok(2));
     }
 }

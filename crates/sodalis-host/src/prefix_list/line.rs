@@ -1,6 +1,6 @@
 //! The addresses, prefixes, masks and ranges in one line of a list.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, bail, ensure};
 use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
@@ -11,6 +11,8 @@ const MIN_MASK_LENGTH: u8 = 8;
 #[derive(Default)]
 pub struct Line {
     pub prefixes: Vec<IpNet>,
+    /// The addresses that have no length, mask or range.
+    pub hosts: Vec<IpAddr>,
     /// The first word that is no part of an entry.
     pub first_description: Option<String>,
     /// Whether it has an address without a length, and a number.
@@ -66,6 +68,10 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
                 None if resembles_address(word, words.len() == 1) => {
                     bail!("{word:?} is not an IP address, prefix or range")
                 }
+                None if has_label(word) => bail!("an address is joined to other text in {word:?}"),
+                None if word == "to" && is_between_prefixes(&words, index) => {
+                    bail!("this may be two prefixes or a range; write FIRST-LAST with addresses")
+                }
                 None => {
                     numbers.extend(word.trim_start_matches('/').parse::<u64>());
                     line.first_description.get_or_insert_with(|| word.to_owned());
@@ -92,7 +98,22 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
         Entry::Address(address) => vec![address.into()],
         Entry::Prefixes(prefixes) => prefixes,
     };
-    Ok(Line { prefixes: entries.into_iter().flat_map(convert_entry).collect(), ..line })
+    Ok(Line {
+        prefixes: entries.into_iter().flat_map(convert_entry).collect(),
+        hosts: addresses,
+        ..line
+    })
+}
+
+/// Returns whether `word` is a label, a colon and an IPv4 address, such as `ip:11.0.0.1`.
+fn has_label(word: &str) -> bool {
+    word.split_once(':').is_some_and(|(_, rest)| rest.parse::<Ipv4Addr>().is_ok())
+}
+
+fn is_between_prefixes(words: &[&str], index: usize) -> bool {
+    [words[..index].last(), words.get(index + 1)]
+        .iter()
+        .all(|word| word.is_some_and(|word| word.parse::<IpNet>().is_ok()))
 }
 
 /// Applies a length or mask to the entry before it, which may have the same one already.
@@ -143,6 +164,20 @@ fn is_network_range(first: IpAddr, last: IpAddr) -> bool {
     })
 }
 
+/// Returns whether `address` is the first or last of a /24, or the first of a /64.
+pub fn is_network_bound(address: IpAddr) -> bool {
+    match address {
+        IpAddr::V4(address) => matches!(address.octets()[3], 0 | 255),
+        IpAddr::V6(address) => address.to_bits() as u64 == 0,
+    }
+}
+
+/// Returns whether the network of `address` and `mask` starts at that address.
+pub fn is_network_start(address: &str, mask: &str) -> bool {
+    let prefix = address.parse().ok().and_then(|address| create_prefix(address, mask));
+    prefix.is_some_and(|prefix| prefix.addr() == prefix.network())
+}
+
 /// Returns the network that starts at `address`, and has `number` as its length or its size.
 fn find_network(address: IpAddr, number: u64) -> Option<IpNet> {
     let length = match address {
@@ -161,7 +196,7 @@ fn is_separator(character: char) -> bool {
 }
 
 /// Makes one word of `first - last`, and leaves a dash before a description alone. A number that
-/// ends the line may be the last octet of a range, so it is joined too, and then refused. So are two prefixes.
+/// ends its cell may be the last octet of a range, so it is joined too, and then refused. So are two prefixes.
 fn join_ranges(line: &str) -> String {
     let line = line.replace(['\u{2013}', '\u{2014}'], "-");
     let is_address = |word: Option<&str>| word.is_some_and(|word| word.parse::<IpAddr>().is_ok());
@@ -171,8 +206,9 @@ fn join_ranges(line: &str) -> String {
     parts.fold(previous.to_owned(), |mut joined, part| {
         let before = previous.trim_end().rsplit(is_separator).next();
         let after = part.trim_start().split(is_separator).next();
+        let cell = part.split([',', ';', '|', '\t', '"']).next().unwrap_or_default();
         let is_range = is_address(before)
-            && (is_address(after) || part.trim().parse::<u8>().is_ok())
+            && (is_address(after) || cell.trim().parse::<u8>().is_ok())
             || is_prefix(before) && is_prefix(after);
         previous = part;
         if is_range {
@@ -266,8 +302,11 @@ pub fn is_mistyped_entry(text: &str) -> bool {
     let text = text.trim();
     let octets = Vec::from_iter(text.split('-').next().unwrap_or_default().split('.'));
     let has_octets = octets.len() == 4 && octets.iter().all(|octet| octet.len() <= 3);
+    let has_octets_and_length = octets.len() == 4
+        && octets[3].split_once('/').is_some_and(|(_, length)| length.parse::<u8>().is_ok());
     resembles_address(text, false)
         && (has_octets || text.contains('/') || text.contains("::"))
-        && text.chars().all(|it| it.is_ascii_hexdigit() || !it.is_alphabetic())
+        && (has_octets_and_length
+            || text.chars().all(|it| it.is_ascii_hexdigit() || !it.is_alphabetic()))
         && !(text.contains('.') && text.contains(':') && !text.contains("::"))
 }

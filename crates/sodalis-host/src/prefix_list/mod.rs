@@ -5,6 +5,7 @@ mod line;
 mod tests;
 
 use std::io::Read;
+use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -12,13 +13,19 @@ use ipnet::IpNet;
 use serde_json::Value;
 
 pub use self::line::is_mask;
-use self::line::{Line, contains_address, is_mistyped_entry, parse_line, split_comment};
+use self::line::{
+    Line, contains_address, is_mistyped_entry, is_network_bound, is_network_start, parse_line,
+    split_comment,
+};
 
 /// About four million addresses.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 const MAX_QUOTED_LENGTH: usize = 80;
 /// The key of a range's first address in a JSON object has one of them.
 const RANGE_KEY_PARTS: [&str; 4] = ["start", "first", "begin", "from"];
+/// A header, or the keys of a JSON object's addresses, name a range if they have both parts of a pair.
+const RANGE_NAME_PARTS: [[&str; 2]; 5] =
+    [["start", "end"], ["begin", "end"], ["first", "last"], ["low", "high"], ["min", "max"]];
 
 /// What a list may contain besides entries and comments.
 #[derive(Clone, Copy, PartialEq)]
@@ -62,7 +69,12 @@ fn parse_prefix_list(bytes: &[u8], kind: ListKind) -> anyhow::Result<Vec<IpNet>>
             "it has text, but no IP address or prefix"
         );
     }
-    list.check_separate_lengths().map(|()| list.prefixes)
+    list.check_separate_lengths()?;
+    // A plain list has no other text that could be a length.
+    if kind == ListKind::Annotated {
+        list.check_hosts()?;
+    }
+    Ok(list.prefixes)
 }
 
 fn describe_line(number: usize, text: &str) -> String {
@@ -73,6 +85,11 @@ fn describe_line(number: usize, text: &str) -> String {
 struct List {
     prefixes: Vec<IpNet>,
     has_title: bool,
+    has_range_header: bool,
+    host_count: usize,
+    /// The hosts that are the first or last address of a network, and the line of the first one.
+    network_bound_count: usize,
+    first_network_bound: Option<String>,
     /// The lines that have an address without a length, and a number.
     numbered_line_count: usize,
     /// Those whose number can be the length or size of a network at that address.
@@ -86,7 +103,7 @@ impl List {
         &mut self,
         text: &str,
         kind: ListKind,
-        describe_line: impl FnOnce() -> String,
+        describe_line: impl Fn() -> String,
     ) -> anyhow::Result<()> {
         let start = text.trim_start();
         let is_comment = start.starts_with("//") || (start.starts_with(';') && !is_row(start));
@@ -109,13 +126,23 @@ impl List {
                     "it has no IP address or prefix; start a comment with #"
                 );
                 self.has_title = true;
+                self.has_range_header |= has_range_names(content);
             }
         }
+        ensure!(
+            !self.has_range_header || line.hosts.len() < 2,
+            "the header names a range; write FIRST-LAST in one cell"
+        );
         self.add_line(line, describe_line);
         Ok(())
     }
 
-    fn add_line(&mut self, line: Line, describe_line: impl FnOnce() -> String) {
+    fn add_line(&mut self, line: Line, describe_line: impl Fn() -> String) {
+        self.host_count += line.hosts.len();
+        for _ in line.hosts.into_iter().filter(|&host| is_network_bound(host)) {
+            self.network_bound_count += 1;
+            self.first_network_bound.get_or_insert_with(&describe_line);
+        }
         self.prefixes.extend(line.prefixes);
         self.numbered_line_count += usize::from(line.has_numbered_address);
         if let Some(network) = line.possible_network {
@@ -131,6 +158,19 @@ impl List {
         match &self.first_separate_length {
             Some((line, network)) if 2 * self.separate_length_count > self.numbered_line_count => {
                 bail!("{line}: its number may be a length or a description; write {network}")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Few hosts have the first or last address of a network. If most do, the file states their lengths
+    /// or ranges in a form that this reader does not know.
+    fn check_hosts(&self) -> anyhow::Result<()> {
+        match &self.first_network_bound {
+            Some(line) if 2 * self.network_bound_count > self.host_count => {
+                bail!(
+                    "{line}: its address may be a host or a part of a network; write ADDRESS/LENGTH"
+                )
             }
             _ => Ok(()),
         }
@@ -156,12 +196,14 @@ impl List {
                         _ => self.add_json_value(value, document)?,
                     }
                 }
-                let is_range = fields.keys().any(|key| {
-                    RANGE_KEY_PARTS.iter().any(|part| key.to_ascii_lowercase().contains(part))
-                        && fields[key].as_str().is_some_and(line::is_entry)
-                });
+                let entry_fields =
+                    fields.iter().filter(|it| it.1.as_str().is_some_and(line::is_entry));
+                let keys =
+                    String::from_iter(entry_fields.map(|it| it.0.to_ascii_lowercase() + " "));
+                let is_range = RANGE_KEY_PARTS.iter().any(|part| keys.contains(part))
+                    || has_range_names(&keys);
                 strings.retain(|text| is_mistyped_entry(text) || line::is_entry(text));
-                sort_addresses(&mut strings);
+                sort_addresses(&mut strings)?;
                 if is_range || parse_line(&strings.join(",")).is_ok() {
                     return self.add_json_strings(strings, &numbers, document);
                 }
@@ -192,9 +234,25 @@ impl List {
     }
 }
 
-/// Puts the masks last, and the other addresses in ascending order.
-fn sort_addresses(strings: &mut [&str]) {
+fn has_range_names(text: &str) -> bool {
+    let text = text.to_ascii_lowercase();
+    RANGE_NAME_PARTS.iter().any(|parts| parts.iter().all(|part| text.contains(part)))
+}
+
+/// Puts the addresses in ascending order, and a mask after the only one that can start its network.
+fn sort_addresses(strings: &mut [&str]) -> anyhow::Result<()> {
     strings.sort_by_key(|text| text.parse().ok().map(|address| (is_mask(address), address)));
+    if let [.., previous, _, mask] = *strings
+        && mask.parse().is_ok_and(is_mask)
+        && previous.parse::<IpAddr>().is_ok()
+    {
+        let indexes = (0..strings.len() - 1).filter(|&it| is_network_start(strings[it], mask));
+        let [index] = Vec::from_iter(indexes)[..] else {
+            bail!("the mask {mask} may belong to any of {strings:?}; write ADDRESS/LENGTH");
+        };
+        strings[index + 1..].rotate_right(1);
+    }
+    Ok(())
 }
 
 /// Tells a row whose first cell is empty from a comment, in which a space follows the semicolon.

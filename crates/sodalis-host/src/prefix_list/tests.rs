@@ -87,6 +87,7 @@ fn annotated_list_keeps_a_network_among_other_cells() {
         "Name,Prefix\n\"Scanner #1\",45.1.2.0/24\nOther,45.9.9.0/24",
         r#"["45.9.9.0/24", "45.1.2.0 - 45.1.2.255"]"#,
         r#"[{"netmask": "255.255.255.0", "network": "45.1.2.0"}]"#,
+        r#"[{"network": "45.1.2.0", "netmask": "255.255.255.0", "dns": "45.9.9.9"}]"#,
         r#"[{"end": "45.1.2.255", "start": "45.1.2.0", "host": "4.3.2.1.example.net"}]"#,
         r#"{"45.1.2.0/24": "Example", "updated": "2027-01-15T08:30:00", "by": "45.9.9.9"}"#,
     ] {
@@ -105,6 +106,9 @@ fn line_that_may_lose_its_network_is_refused_with_its_number_in_both_kinds_of_li
         "ripencc|DE|ipv4|45.1.2.0|256",
         "45.1.2.0 / 24",
         "45.1.2.0 - 255",
+        "45.1.2.10 - 20,Example",
+        "45.1.9.0/24, ip:45.1.2.15",
+        "45.1.2.0/24 to 45.1.5.0/24",
         "45.1.2.0 255.255.0.255",
         "45.1.2.0-255.255.255.0",
         "45.1.2.0/24 255.255.0.0",
@@ -131,6 +135,25 @@ fn line_that_may_lose_its_network_is_refused_with_its_number_in_both_kinds_of_li
 }
 
 #[test]
+fn list_whose_networks_have_an_unknown_form_is_refused() {
+    for (text, expected) in [
+        (r#"[{"network": "45.2.2.0", "prefix": "/24"}]"#, "may be a host or a part"),
+        (r#"{"data": [["45.3.2.0", "45.3.2.255"]]}"#, "may be a host or a part"),
+        (r#"[["45.4.2.0", 24], ["2a00:1::", 48]]"#, "may be a host or a part"),
+        ("Network,Length\n45.8.2.0,24.0\n45.8.8.0,22.0", "line 2, "),
+        ("- start: 45.11.2.0\n  end: 45.11.2.255", "line 1, "),
+        ("45.13.2.0 255.255.255", "may be a host or a part"),
+        ("Start,End,Contact\n45.10.2.10,45.10.2.20,45.10.9.9", "the header names a range"),
+        (r#"[{"low": "45.5.2.10", "high": "45.5.2.20"}]"#, "or write 45.5.2.10-45.5.2.20"),
+        (r#"["45.6.9.9", "45.6.2.O/24"]"#, "is not an IP address"),
+        (r#"{"a": "45.1.2.0", "b": "45.1.3.0", "mask": "255.255.255.0"}"#, "may belong to any"),
+    ] {
+        let error = format!("{:#}", parse_annotated(text).unwrap_err());
+        assert!(error.contains(expected), "{text:?}: {error}");
+    }
+}
+
+#[test]
 fn plain_list_may_be_empty_but_has_no_other_text() {
     assert_eq!(parse_prefix_list(b"", ListKind::Plain).unwrap(), []);
     for text in ["monitor.example\n45.1.2.0/24", "45.1.2.0/24 monitor.example"] {
@@ -143,6 +166,9 @@ fn plain_list_may_be_empty_but_has_no_other_text() {
 fn description_or_other_field_neither_widens_an_entry_nor_refuses_the_list() {
     for (text, expected) in [
         ("45.1.3.7,\"probes our /16 weekly\"", &["45.1.3.7/32"][..]),
+        ("IP,First seen,Last seen\n45.1.3.7,2026,2027", &["45.1.3.7/32"]),
+        ("45.1.3.7 - 20 probes, http://45.1.3.7/x", &["45.1.3.7/32"]),
+        ("45.1.3.0\n45.1.3.7", &["45.1.3.0/32", "45.1.3.7/32"]),
         ("45.1.3.0/24 part of a /16", &["45.1.3.0/24"]),
         (
             r#"["45.1.3.7", "2027.01.15.1", "00:11:22:aa:bb:cc", "45.1.2.3:9001", "[2a00::1]:80"]"#,

@@ -87,9 +87,16 @@ impl WebhookSettings {
             url.scheme_str().is_some_and(|scheme| scheme == first || scheme == second)
                 && url.host().is_some_and(|host| !host.is_empty())
         };
-        (self.url.parse().ok().filter(is_valid)).with_context(|| {
+        let url: Uri = (self.url.parse().ok().filter(is_valid)).with_context(|| {
             format!("url is not a URL that starts with {first}:// or {second}://{hint}")
-        })
+        })?;
+        // `Uri` takes an invalid port for none, which would select the default port.
+        let authority = url.authority().map_or("", |it| it.as_str());
+        ensure!(
+            url.port().is_some() || url.host() == authority.rsplit('@').next(),
+            "the port of url is not a number up to 65535"
+        );
+        Ok(url)
     }
 
     pub(super) fn compile_template(&self) -> anyhow::Result<Option<BodyTemplate>> {
@@ -141,6 +148,8 @@ mod tests {
     #[test]
     fn contradictory_settings_are_refused_with_their_cause() {
         for (text, expected) in [
+            ("url = 'http://host:80800/hook'", "the port of url"),
+            ("url = 'tcp://[::1]:65l4'\nformat = 'syslog'", "the port of url"),
             ("url = 'tcp://host:514'", "needs format = \"syslog\""),
             ("url = 'http://host'\nformat = 'syslog'", "starts with tcp:// or udp://"),
             ("url = 'udp://host'\nformat = 'syslog'\ntoken_file = 'a'", "no token_file"),
