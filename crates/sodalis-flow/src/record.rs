@@ -10,6 +10,7 @@ pub mod protocol {
     pub const ICMP: u8 = 1;
     pub const TCP: u8 = 6;
     pub const UDP: u8 = 17;
+    pub const IPV6_FRAGMENT: u8 = 44;
     pub const ICMPV6: u8 = 58;
 }
 
@@ -47,7 +48,7 @@ pub struct FlowRecord {
     /// Sampled packets, not multiplied by `sampling_interval`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub packets: Option<u64>,
-    /// Sampled bytes, not multiplied by `sampling_interval`.
+    /// Sampled bytes from the IP header on, not multiplied by `sampling_interval`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes: Option<u64>,
     /// N for 1-in-N sampling.
@@ -151,12 +152,14 @@ impl FlowRecord {
     }
 
     /// Returns whether this is a non-first fragment. Most exporters state no fragment offset, and
-    /// export a UDP fragment with both ports 0.
+    /// export a UDP fragment with both ports 0. For IPv6, some state no protocol, or the fragment header.
     #[inline]
     pub fn is_fragment(&self) -> bool {
         self.is_later_fragment
             || (self.protocol == Some(protocol::UDP)
                 && (self.src_port, self.dst_port) == (Some(0), Some(0)))
+            || (matches!(self.protocol, Some(0 | protocol::IPV6_FRAGMENT))
+                && self.src_addr.is_ipv6())
     }
 
     /// Returns the source and destination port of TCP or UDP, unless this is a fragment.

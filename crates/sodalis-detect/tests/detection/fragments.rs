@@ -58,6 +58,22 @@ fn few_new_tunnels_that_fragment_are_not_listed() {
 }
 
 #[test]
+fn ipv6_tunnels_whose_later_fragments_have_no_protocol_are_not_listed() {
+    // Protocol 253 is the control.
+    for (protocol, expected) in [(0, 0), (44, 0), (253, 8)] {
+        let records = (0..8).flat_map(|index| {
+            let source = parse_address(&format!("2a0{index}:1:1::1"));
+            let destination = parse_address("2001:db8:100::10");
+            let first = create_udp(source, destination, (51_820, 51_820), 500, 1280);
+            let later = create_udp(source, destination, (0, 0), 500, 256);
+            [first, FlowRecord { protocol: Some(protocol), ..later }]
+        });
+        let report = create_idle_member().run_epoch(records).report;
+        assert_eq!(report.get_votes(Level::V6Slash48).count(), expected, "protocol={protocol}");
+    }
+}
+
+#[test]
 fn direct_flood_has_its_vector_at_any_rate() {
     for vector in [Vector::Udp, Vector::Gre, Vector::Syn] {
         for rate in DATAGRAM_RATES {

@@ -432,3 +432,37 @@ fn turn_is_repeated_until_its_epoch_has_a_result_or_the_next_turn_is_due() {
 fn member_that_learns_of_a_failure_too_late_repeats_no_turn_alone() {
     assert_eq!(list_votes_after_failures(&[0], 16), [0]);
 }
+
+#[test]
+fn member_that_is_paused_over_its_turn_repeats_it_like_the_others() {
+    let source = parse_address("45.1.2.3");
+    for (is_closed_late, is_outcome_early) in [(false, false), (false, true), (true, true)] {
+        let mut member = create_member_before_turn(source);
+        let (turn_epoch, mut offsets) = (member.epoch + 1 + WINDOW_EPOCHS, Vec::new());
+        let (mut entry_epoch, pause) = (member.epoch, Epoch(turn_epoch.0 - 1)..turn_epoch + 2);
+        for index in 0..WINDOW_EPOCHS + 20 {
+            let epoch = member.epoch + 1;
+            let ledger_end = match is_outcome_early && pause.contains(&epoch) {
+                true => pause.end,
+                false => Epoch(epoch.0 - 4),
+            };
+            while entry_epoch < ledger_end {
+                let repeat_epoch = (entry_epoch == turn_epoch).then(|| entry_epoch + 16);
+                member.detector.record_outcome(entry_epoch, repeat_epoch);
+                entry_epoch = entry_epoch + 1;
+            }
+            if pause.contains(&epoch) {
+                if is_closed_late {
+                    member.detector.interrupt_epoch(epoch);
+                }
+                member.epoch = epoch;
+                continue;
+            }
+            let probe = (index < 8).then(|| create_probe(source, index as u8));
+            if !list_slow_hosts(&member.run_epoch(probe)).is_empty() {
+                offsets.push(epoch.0 - turn_epoch.0);
+            }
+        }
+        assert_eq!(offsets, [16], "closed late: {is_closed_late}, early: {is_outcome_early}");
+    }
+}

@@ -11,6 +11,9 @@ use crate::cursor::Cursor;
 use crate::health::SkipReason;
 use crate::{FlowRecord, protocol};
 
+/// The most that link headers, tags, labels, padding and the frame check sequence add to an IP packet.
+const MAX_LINK_OVERHEAD_BYTES: u64 = 64;
+
 /// An IP packet, which may be captured in part.
 #[derive(Clone, Copy)]
 pub(crate) struct IpPacket<'a> {
@@ -92,7 +95,6 @@ impl<'a> IpPacket<'a> {
     fn skip_extension_header(&mut self) -> Option<()> {
         const HOP_BY_HOP: u8 = 0;
         const ROUTING: u8 = 43;
-        const FRAGMENT: u8 = 44;
         const AUTHENTICATION: u8 = 51;
         const DESTINATION_OPTIONS: u8 = 60;
 
@@ -101,7 +103,7 @@ impl<'a> IpPacket<'a> {
         let header_length = match self.protocol {
             HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,
             AUTHENTICATION => (usize::from(length) + 2) * 4,
-            FRAGMENT => {
+            protocol::IPV6_FRAGMENT => {
                 let offset_and_flags = cursor.read_u16()?;
                 self.fragment = Fragment {
                     identification: cursor.read_u32()?,
@@ -142,9 +144,11 @@ impl<'a> IpPacket<'a> {
     fn copy_fields(&self, record: &mut FlowRecord) {
         let packets = record.packets.unwrap_or(1).max(1);
         let stated_bytes = packets.checked_mul(self.length.into()).filter(|&bytes| bytes > 0);
-        // Some agents state the length of the sampled header as that of the frame.
-        let min_bytes = if packets == 1 { u64::from(self.length).max(1) } else { 1 };
-        record.bytes = record.bytes.filter(|&bytes| bytes >= min_bytes).or(stated_bytes);
+        // The rules need IP lengths. A frame's length has the link layer too, and some agents state that of
+        // the sampled header instead. A far longer frame has several packets, through segmentation offload.
+        let max_frame_bytes = u64::from(self.length) + MAX_LINK_OVERHEAD_BYTES;
+        let is_one_packet = |bytes| packets == 1 && self.length > 0 && bytes <= max_frame_bytes;
+        record.bytes = record.bytes.filter(|&it| it > 0 && !is_one_packet(it)).or(stated_bytes);
         record.packets = Some(packets);
         (record.src_addr, record.dst_addr) = (self.src_addr, self.dst_addr);
         record.protocol = Some(self.protocol);

@@ -5,11 +5,13 @@ use sodalis_flow::Decoder;
 use crate::support::*;
 
 #[test]
-fn frame_length_below_the_ip_length_is_replaced() {
+fn sampled_packet_has_its_ip_length_whatever_the_frame_adds() {
     let header = &encode_ipv4(17, 0, &[1; 448])[..128];
-    let fields = [&encode_words(&[11, 132, 4, 128]), header].concat();
-    let record = TestDecoder::new().decode_record(&encode_sflow(&[encode_structure(1, &fields)]));
-    assert_eq!(record.bytes, Some(468));
+    for (frame_length, expected) in [(132, 468), (482, 468), (486, 468), (502, 468), (9000, 9000)] {
+        let fields = [&encode_words(&[11, frame_length, 4, 128]), header].concat();
+        let datagram = encode_sflow(&[encode_structure(1, &fields)]);
+        assert_eq!(TestDecoder::new().decode_record(&datagram).bytes, Some(expected));
+    }
 }
 
 #[test]

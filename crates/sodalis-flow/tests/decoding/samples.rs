@@ -199,8 +199,8 @@ fn packet_section_has_a_size_and_keeps_the_counters_of_its_flow() {
     let section = &encode_ipv4(17, 0, &encode_udp(&[0; 440]))[..28];
     let cases: [(&[Field], u64, u64); 4] = [
         (&[], 1, 468),
-        (&[(224, 2, 470)], 1, 470),
-        (&[(312, 2, 482)], 1, 482),
+        (&[(224, 2, 9000)], 1, 9000),
+        (&[(312, 2, 482)], 1, 468),
         (&[(2, 4, 10), (1, 4, 4000), (312, 2, 482)], 10, 4000),
     ];
     for element in [313, 317] {

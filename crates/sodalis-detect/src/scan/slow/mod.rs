@@ -331,8 +331,28 @@ impl<F: AddressFamily> SlowScans<F> {
 
     /// See [`Turns::record_outcome`].
     pub fn record_outcome(&mut self, epoch: Epoch, repeat_epoch: Option<Epoch>) {
+        if self.schedule.epoch_count == 0 {
+            return;
+        }
         self.turns.record_outcome(epoch, repeat_epoch);
         self.prepared_votes.take_if(|(prepared_epoch, _)| Some(*prepared_epoch) == repeat_epoch);
+    }
+
+    fn collect_turn(&self, epoch: Epoch) -> Turn<F> {
+        let schedule = self.schedule;
+        let due_phase = schedule.get_due_phase(epoch);
+        let get_phase = |entry: &Entry<F>| schedule.get_phase::<F>(entry.get_host());
+        let is_in_window = |it: Epoch| it < epoch && epoch <= it + schedule.epoch_count.into();
+        let mut probes = Vec::new();
+        for segment in self.log.segments.iter().filter(|segment| is_in_window(segment.epoch)) {
+            let start = segment.entries.partition_point(|entry| get_phase(entry) < due_phase);
+            let entries =
+                segment.entries[start..].iter().take_while(|it| get_phase(it) == due_phase);
+            probes.extend(entries.map(|&entry| (entry, segment.epoch)));
+        }
+        probes.sort_by_key(|(entry, _)| entry.get_host());
+        let is_incomplete = self.log.last_incomplete_epoch.is_some_and(is_in_window);
+        Turn { epoch, vote_epoch: epoch, probes, is_incomplete }
     }
 
     /// Does the work of [`Self::add_votes`] ahead of the close. It depends on no probe of `epoch`.
@@ -347,20 +367,11 @@ impl<F: AddressFamily> SlowScans<F> {
         {
             return;
         }
-        let due_phase = schedule.get_due_phase(epoch);
-        let get_phase = |entry: &Entry<F>| schedule.get_phase::<F>(entry.get_host());
-        let is_in_window = |it: Epoch| it < epoch && epoch <= it + schedule.epoch_count.into();
-        let mut probes = Vec::new();
-        for segment in self.log.segments.iter().filter(|segment| is_in_window(segment.epoch)) {
-            let start = segment.entries.partition_point(|entry| get_phase(entry) < due_phase);
-            let entries =
-                segment.entries[start..].iter().take_while(|it| get_phase(it) == due_phase);
-            probes.extend(entries.map(|&entry| (entry, segment.epoch)));
+        for skipped_epoch in self.turns.list_skipped_epochs(epoch, schedule.epoch_count) {
+            self.turns.add_turn(self.collect_turn(skipped_epoch), schedule.epoch_count);
         }
-        probes.sort_by_key(|(entry, _)| entry.get_host());
-        let is_incomplete = self.log.last_incomplete_epoch.is_some_and(is_in_window);
-        let turn = Turn { epoch, vote_epoch: epoch, probes, is_incomplete };
-        self.turns.add_turn(turn, schedule.epoch_count);
+        self.turns.apply_outcomes(epoch);
+        self.turns.add_turn(self.collect_turn(epoch), schedule.epoch_count);
         let mut output = Output::default();
         let get_source = |(entry, _): &rule::Probe<F>| F::get_source(entry.get_host());
         for turn in self.turns.list_due_turns(epoch) {
