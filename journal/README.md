@@ -159,6 +159,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Fuzzing the wire and stored formats of 0.4.0](fuzzing-formats.md)
 - [The reproductions and the extended tests on 0.4.0](regression-check.md)
 - [The promises of 0.4.0, checked with four groups](promise-check.md)
+- [Where the manual of 0.4.0 promised less than the goal](weaker-promises.md)
 - [Checking the upgrade from 0.1.0](upgrade-check.md)
 - [Bugs that fault tests found](fault-bugs.md)
 - [Failures in the simulation's sweeps](seed-failures.md)
