@@ -93,6 +93,29 @@ fn unchanged_script_is_loaded_again_after_a_firewall_reload() {
 }
 
 #[test]
+fn withdrawn_script_neither_removes_elements_nor_adds_them_again() {
+    let Some(container) = Container::start_process() else { return };
+    let settings = container.format_settings("", "true");
+    let gateway = TestGateway::start_in(container.directory.clone(), &settings);
+    gateway.publish_sources(vec![
+        create_scanner("11.0.0.1"),
+        create_flooder("2a00:1::1", &[Vector::Ntp]),
+    ]);
+    container.wait_for_list(&gateway);
+    let gateway = gateway.restart_after_change(&settings, Groups::InStep, |data_directory| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sodalis"));
+        command.args(["gateway", "--withdraw", "--config"]);
+        capture_output(command.arg(data_directory.with_file_name("gateway.toml"))).unwrap();
+        container.run_nft("-f rules");
+        assert_eq!(container.run_nft("list ruleset").matches(" expires ").count(), 2);
+        container.run_nft("flush ruleset");
+        container.run_nft("-f rules");
+        assert_eq!(container.run_nft("list ruleset"), "", "the script has renewed its elements");
+    });
+    container.wait_for_list(&gateway);
+}
+
+#[test]
 fn list_beyond_the_netlink_buffer_of_a_container_follows_additions_exemptions_and_expiries() {
     let Some(container) = Container::start_process() else { return };
     let settings = container.format_settings("", "true");

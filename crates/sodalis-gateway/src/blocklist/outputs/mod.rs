@@ -6,6 +6,7 @@ mod health;
 mod in_place;
 mod nftables;
 mod record;
+mod stale_script;
 mod withdrawal;
 
 use std::collections::BTreeSet;

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use sodalis_blocklist::{
-    Blocklist, BlocklistSettings, BlocklistSummary, FormatContext, OutputSettings,
+    Blocklist, BlocklistSettings, BlocklistSummary, Format, FormatContext, OutputSettings,
 };
 use sodalis_host::TomlError;
 use sodalis_protocol::Name;
@@ -20,10 +20,13 @@ use super::UPDATE_TIMEOUT;
 use super::files::{run_command, write_or_overwrite_file};
 use super::in_place::write_removals;
 use super::record::{RECORD_FILE, read_record};
+use super::stale_script::disable_script;
 use crate::blocklist::BlocklistService;
 
 /// The record is on the data disk, whose hang must not keep the routes.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A supervisor restarts the gateway only after the withdrawal, while the kernel's elements expire.
+const SCRIPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// No later process knows a removed output, so an exit repeats its withdrawal.
 const MAX_EXIT_ATTEMPT_COUNT: usize = 3;
 const EXIT_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -60,9 +63,16 @@ pub async fn withdraw_entries(config_path: &Path) -> anyhow::Result<()> {
             }
         }
     }
-    settings.outputs.retain(|output| !output.format.has_expiries());
+    settings.outputs.retain(|it| !it.format.has_expiries() || it.format == Format::Nftables);
     let withdrawals = settings.outputs.iter().map(async |output| {
         let path = std::path::absolute(&output.path)?;
+        if output.format == Format::Nftables {
+            // The command does not run, so the kernel's elements last until their timeouts.
+            if let Err(error) = run_disk_job(SCRIPT_TIMEOUT, move || disable_script(&path)).await {
+                tracing::warn!(%error, "a load of {} would renew its timeouts", output.path.display());
+            }
+            return Ok(());
+        }
         if configured_paths.contains(&path) || !is_directory_missing(path).await {
             return withdraw_output(&member, &settings, output).await;
         }
