@@ -97,3 +97,6 @@ An independent model read the tests that changed with these last fixes. It found
 | `transition_model.rs` | It drops the snapshot of any failed listing, not only of an interrupted one of BIRD. |
 
 The deployment guide's test failed because a backup now has the pending proposals. It expects them exactly when one is pending, which that model found stricter.
+
+The output commands of `transition_model.rs` again fail if a listing fails, so no snapshot is dropped. Only BIRD's listing, which another reconfiguration can interrupt, is tried up to five times.
+The timeline's test in `events.rs` compares `occurred` with the close, and `transitions.rs` asserts the cause that `--withdraw` names, so neither is weaker any more.

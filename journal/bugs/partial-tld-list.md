@@ -7,6 +7,7 @@
   operators (Identity Digital, UltraDNS, CentralNic and PCH), and lacks Nominet's for `zappos`, and the others of `zm` and `zw`. Old excerpts are no
   basis for a list of addresses that are never blocked, so it is unchanged. It needs to be generated from a current zone.
 - **Second attempt:** the descriptions of the Debian, PyPI and npm packages name none with the zone's addresses. They have only the root hints, or the names of the domains.
+- **Third attempt:** Debian's `dns-root-data` has only the hints and the trust anchor, and no other package's description names the zone. conda-forge has no package of that name.
 - **Other defaults, all rejected:**
   - To refuse enforcement without the file would stop the filters of existing members at an upgrade.
   - To let all traffic from port 53 pass would exempt every attacker that sends from it, and routes cannot express it.

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod events;
+mod growth;
 mod own_reports;
 mod salvage;
 mod trends;

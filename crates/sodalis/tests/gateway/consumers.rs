@@ -84,19 +84,21 @@ impl OutputLayout {
 
     pub fn format_outputs(&self) -> String {
         let Self { directory, script_name, max_script_entries } = self;
-        // `birdc` fails if the command of the other output interrupts its listing.
         let format_command = |load: &str, list: &str, snapshots: &str| {
             format!(
-                "['sh', '-c', 'cd {directory:?} && id=$(cat {SERIES_FILE}) && {load} && if {list} > new$$; then mv new$$ {snapshots}/$id-$$; fi']"
+                "['sh', '-c', 'cd {directory:?} && id=$(cat {SERIES_FILE}) && {load} && {list} && mv new$$ {snapshots}/$id-$$']"
             )
         };
         let load = format!("nft -f scripts/{script_name}");
-        let command = format_command(&load, "nft list table inet sodalis", SNAPSHOT_DIRECTORIES[0]);
+        let command =
+            format_command(&load, "nft list table inet sodalis > new$$", SNAPSHOT_DIRECTORIES[0]);
         let mut outputs = format!(
             "{{ format = 'nftables', path = 'scripts/{script_name}', max_script_entries = {max_script_entries}, command = {command} }},"
         );
         for (format, tables) in [("bird", BLACKHOLE_TABLES), ("flowspec", FLOWSPEC_TABLES)] {
-            let list = format!("birdc -s 1.ctl show route {tables}");
+            // A listing fails if the command of the other output interrupts it, and is then repeated.
+            let list = vec![format!("birdc -s 1.ctl show route {tables} > new$$"); 5].join(" || ");
+            let list = format!("({list})");
             let command =
                 format_command("birdc -s 1.ctl configure", &list, SNAPSHOT_DIRECTORIES[1]);
             outputs += &format!(

@@ -17,6 +17,8 @@ use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
+/// A process that waits for a disk, or gets no CPU time, may not stop within this time.
+const MAX_STOP_MILLIS: usize = 100;
 const MAX_ERROR_LENGTH: usize = 500;
 /// A routing daemon or firewall helper runs as another user.
 const FILE_MODE: u32 = 0o644;
@@ -77,7 +79,11 @@ impl Drop for RunningCommand {
     }
 }
 
+/// Stops each process before it lists the children, because a later child would become an orphan.
 fn kill_process_tree(id: u32) {
+    if kill(Pid::from_raw(id as i32), Signal::SIGSTOP).is_ok() {
+        wait_for_stop(id);
+    }
     let threads = std::fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten();
     let lists = threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok());
     let child_ids = String::from_iter(lists);
@@ -85,6 +91,16 @@ fn kill_process_tree(id: u32) {
         tracing::debug!(%error, "cannot kill a cancelled command");
     }
     child_ids.split_whitespace().filter_map(|id| id.parse().ok()).for_each(kill_process_tree);
+}
+
+fn wait_for_stop(id: u32) {
+    let is_running = |_: &_| {
+        let text = std::fs::read_to_string(format!("/proc/{id}/stat")).unwrap_or_default();
+        text.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with(['R', 'S', 'D']))
+    };
+    (0..MAX_STOP_MILLIS)
+        .take_while(is_running)
+        .for_each(|_| std::thread::sleep(Duration::from_millis(1)));
 }
 
 pub async fn run_command(command: &[String]) -> anyhow::Result<()> {
@@ -108,4 +124,25 @@ pub async fn run_command(command: &[String]) -> anyhow::Result<()> {
     let message: String = message.trim().chars().take(MAX_ERROR_LENGTH).collect();
     ensure!(status.success(), "{program} ended with {status}: {message}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn child_that_starts_during_the_kill_does_not_survive() {
+        // Each child writes only after the end of the input.
+        let script =
+            "exec 3<&0; for i in $(seq 200); do (read line <&3; echo survived) & echo; done; wait";
+        for _ in 0..100 {
+            let mut command = std::process::Command::new("sh");
+            command.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut child = command.spawn().unwrap();
+            child.stdout.as_mut().unwrap().read_exact(&mut [0; 2]).unwrap();
+            kill_process_tree(child.id());
+            let output = child.wait_with_output().unwrap();
+            assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), "");
+        }
+    }
 }
