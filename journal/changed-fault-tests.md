@@ -100,3 +100,5 @@ The deployment guide's test failed because a backup now has the pending proposal
 
 The output commands of `transition_model.rs` again fail if a listing fails, so no snapshot is dropped. Only BIRD's listing, which another reconfiguration can interrupt, is tried up to five times.
 The timeline's test in `events.rs` compares `occurred` with the close, and `transitions.rs` asserts the cause that `--withdraw` names, so neither is weaker any more.
+Two of the weaker tests above are strict again. `limit_on_rows_shows_no_ordinary_count_to_a_prober_with_ntp_answers` runs the probers of `limit_probers.rs` with the NTP answers of 0.4.0.
+`single_samples_that_are_spoofed_within_a_small_range_list_no_host` has 36 floods within a /25, /26 or /27, and the test of the memory limit is back in `spoofed_shapes.rs`. Such a flood in heavy records stays an expected failure.

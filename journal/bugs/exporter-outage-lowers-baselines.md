@@ -6,5 +6,5 @@
 - **Fix:** when a feed returns from an outage, each baseline rises by that feed's own rate to its key, but no higher than its maximum of the last 30 to 60 minutes.
 - **Rejected:** freezing the baselines while any feed is silent. A backup router with one sample in 100 s, or the former feed of a reload, would keep them at the daily peak, and hide floods.
 - **Cost:** 32 bytes for each key, and a key that was busy stays for up to an hour. A flood on the returning feed is underestimated by at most that hour's ordinary decline.
-- **Open:** the maximum is not saved, so a restart during the outage still gives the alert.
+- **Later:** the maximum now [survives a restart](restart-forgets-exporter-outage.md).
 - **Tests:** `traffic_of_an_exporter_that_returns_from_an_outage_is_ordinary_and_a_flood_is_not`, and from the other side `return_of_a_quiet_exporter_does_not_undo_the_fall_of_other_traffic`.

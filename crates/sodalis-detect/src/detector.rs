@@ -168,6 +168,7 @@ impl Detector {
     pub fn record_fault(&mut self) {
         self.ipv4.used_space.record_fault();
         self.ipv6.used_space.record_fault();
+        self.floods.record_fault(&self.rules);
     }
 
     /// States that the ledger has the entry of `epoch`. The votes for slow scanners that it lacks are repeated in

@@ -14,6 +14,7 @@ use super::light_senders::LightSenders;
 use super::partition::EpochContext;
 use super::region_levels::RegionLevels;
 use super::regions::{PrefixExcess, compute_min_rise};
+use super::running_floods::RunningFloods;
 use super::senders::Senders;
 use super::traffic_key::{Destination, TrafficKey};
 use super::vector_parts::{SurgeFloods, VectorParts};
@@ -34,15 +35,18 @@ pub struct LargeSurges {
     pub spoofed: SpoofedFloods,
     /// For each region, the traffic of its legitimate senders, and of all that stand out from noise.
     region_parts: HashMap<TrafficKey, [Buckets; 2]>,
+    pub running: RunningFloods,
 }
 
 impl LargeSurges {
     /// Judges the prefixes. [`Self::judge_regions`] adds the regions.
     pub fn from_senders<F: AddressFamily>(
         partitions: &[Senders<F>],
-        &EpochContext { surges, rules, .. }: &EpochContext<F>,
+        &EpochContext { epoch, surges, rules, .. }: &EpochContext<F>,
         destinations: &Destinations,
+        mut running: RunningFloods,
     ) -> Self {
+        running.remove_expired(epoch, rules);
         let is_large = |(key, surge): &(&TrafficKey, &Surge)| {
             ((key.is_whole_prefix() && key.get_vector().is_some()) || surges.covers_region(**key))
                 && surge.excess.get_fraction_of(surge.threshold) >= 1.0
@@ -74,9 +78,9 @@ impl LargeSurges {
             }
         }
         let region_parts = parts.extract_if(|key, _| key.is_region()).collect();
-        let mut large = Self { region_parts, ..Self::default() };
+        let mut large = Self { region_parts, running, ..Self::default() };
         for (key, parts) in parts {
-            large.judge_surge(key, &parts, surges.by_key[&key].threshold, destinations);
+            large.judge_surge((key, epoch), &parts, &surges.by_key[&key], destinations);
         }
         large
     }
@@ -103,25 +107,27 @@ impl LargeSurges {
                 )
             {
                 parts.iter_mut().for_each(|part| part.merge_buckets(&excess));
-                self.judge_surge(key, &parts, surge.threshold, destinations);
+                self.judge_surge((key, epoch), &parts, surge, destinations);
             }
         }
         levels.retain_epoch(epoch);
     }
 
-    /// Records whether the traffic of `key` reaches `threshold` without each of its two `parts`.
+    /// Records whether the traffic of `key` reaches the threshold of `surge` without each of its two `parts`.
     fn judge_surge(
         &mut self,
-        key: TrafficKey,
+        (key, epoch): (TrafficKey, Epoch),
         parts: &[Buckets; 2],
-        threshold: Volume,
+        surge: &Surge,
         destinations: &Destinations,
     ) {
         let Some(buckets) = destinations.get_buckets(key) else { return };
-        let [is_flooded, is_spoofed] = std::array::from_fn(|index| {
+        let [unexplained, unverified] = std::array::from_fn(|index| {
             let baseline = destinations.get_baseline(key.to_part(LightSenders::ALL[index]));
-            (buckets.find_peak_without(&parts[index]) - baseline).get_fraction_of(threshold) >= 1.0
+            buckets.find_peak_without(&parts[index]) - baseline
         });
+        let is_flooded = self.running.update_flood((key, epoch), surge, unexplained);
+        let is_spoofed = unverified.get_fraction_of(surge.threshold) >= 1.0;
         self.flooded.extend(is_flooded.then_some(key));
         // The light senders of a reflection vector are reflectors, whose addresses are real.
         let is_direct = key.get_vector().is_some_and(|vector| !vector.is_reflection());

@@ -14,12 +14,14 @@ use super::partition::EpochContext;
 use super::row::FloodRow;
 use super::senders::Senders;
 use super::shapes::Shape;
+use super::staggered_exports::FirstExports;
 use super::traffic_key::TrafficKey;
 use super::vector_parts::VectorParts;
 use super::verdicts::{MIN_GROWTH, Suspicion, Verdict, judge_rows};
 use crate::address::AddressFamily;
 use crate::count::classify::FIRST_EPHEMERAL_PORT;
 use crate::scan::row::SaturatingSet;
+use crate::settings::Rules;
 
 /// The suspects on whom one innocent sender, and one slow sender, casts doubt. If that covers all
 /// suspects of a group, only the certain ones count.
@@ -44,6 +46,8 @@ const MIN_REFLECTOR_COUNT: u32 = 64;
 const MIN_STREAM_PORT_REFLECTOR_COUNT: u32 = 256;
 /// The sources with one port below the ephemeral range from which none of them is blocked.
 const MIN_POSSIBLE_REFLECTOR_COUNT: u32 = 16;
+/// The senders of a port are not judged yet if their further exports will bring this part of those counts.
+const MIN_EXPECTED_FRACTION: f32 = 3.0 / 4.0;
 /// The peers of one application use a range of up to this many ports on both sides.
 const PEER_PORT_COUNT: u16 = 32;
 
@@ -179,8 +183,8 @@ pub fn attribute_floods<F: AddressFamily>(
     context: &EpochContext<F>,
 ) -> HashMap<TrafficKey, VectorParts> {
     let mut attributed = HashMap::<_, VectorParts>::default();
-    mark_shared_source_ports(partitions, Scope::Address);
-    mark_shared_source_ports(partitions, Scope::Region);
+    mark_shared_source_ports(partitions, Scope::Address, context.rules);
+    mark_shared_source_ports(partitions, Scope::Region, context.rules);
     let row_count = partitions.iter().map(|senders| senders.rows.len()).sum();
     let parallelism = context.parallelism.limit_to_elements(row_count);
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
@@ -269,7 +273,8 @@ fn judge_senders<F: AddressFamily>(
                     let surge = scope.find_surge(&rows[0], context.surges);
                     let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
                     let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
-                    if is_trusted || (is_initial && !shape.is_unambiguous()) {
+                    let is_ambiguous = !(shape.is_unambiguous() || suspicion.has_random_ports);
+                    if is_trusted || (is_initial && is_ambiguous) {
                         continue;
                     }
                     if suspicion.may_be_requested && context.contacts.is_sampled() {
@@ -473,7 +478,11 @@ fn get_request_vector(vector: Vector) -> Vector {
 
 /// Recognizes reflection on any port: many new sources send to one target of `scope` from one UDP port. Game
 /// servers do that to a whole region, so there it only keeps flooders from being blocked.
-fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>], scope: Scope) {
+fn mark_shared_source_ports<F: AddressFamily>(
+    partitions: &mut [Senders<F>],
+    scope: Scope,
+    rules: &Rules,
+) {
     // Peers and VPN clients share a source port too, but they send to a port of their protocol.
     let find_key = |row: &FloodRow<F>| {
         let is_peer = row.source_port.abs_diff(row.port) < PEER_PORT_COUNT
@@ -481,8 +490,7 @@ fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>], sco
             || [row.source_port, row.port].into_iter().all(is_stream_port);
         (row.vector == Vector::Udp && !is_peer).then_some((scope.get_target(row), row.source_port))
     };
-    // The number of sources, and the last of them.
-    let mut counts = HashMap::<_, (u32, Option<u64>)>::default();
+    let mut ports = HashMap::<_, FirstExports>::default();
     for Senders { senders, rows, .. } in &*partitions {
         let new_senders = senders.iter().filter(|it| it.is_host && it.growth > MIN_GROWTH);
         // A tool with random source ports uses every port in time.
@@ -497,23 +505,36 @@ fn mark_shared_source_ports<F: AddressFamily>(partitions: &mut [Senders<F>], sco
             new_senders.map(|sender| &rows[sender.rows.clone()]).filter(has_few_ports).flatten()
         {
             if let Some(key) = find_key(row) {
-                let (count, last_source) = counts.entry(key).or_default();
-                *count +=
-                    u32::from(last_source.replace(row.get_source()) != Some(row.get_source()));
+                ports.entry(key).or_default().add_row(row);
             }
         }
     }
-    counts.retain(|_, (count, _)| *count >= MIN_POSSIBLE_REFLECTOR_COUNT);
+    // The number of sources, and that after the exports that are still due.
+    let counts = ports
+        .into_iter()
+        .map(|(key, it)| (key, (it.count_sources(), it.estimate_final_count(rules))));
+    let counts = HashMap::from_iter(counts.filter(|&(_, (count, final_count))| {
+        count >= MIN_POSSIBLE_REFLECTOR_COUNT || final_count.is_some()
+    }));
     for row in partitions.iter_mut().flat_map(|senders| &mut senders.rows) {
-        let Some(&(count, _)) = find_key(row).and_then(|key| counts.get(&key)) else { continue };
+        let Some(&(count, final_count)) = find_key(row).and_then(|key| counts.get(&key)) else {
+            continue;
+        };
         let min_count = match is_stream_port(row.source_port) {
             true => MIN_STREAM_PORT_REFLECTOR_COUNT,
             false => MIN_REFLECTOR_COUNT,
         };
+        let min_possible_count = match row.source_port < FIRST_EPHEMERAL_PORT {
+            true => MIN_POSSIBLE_REFLECTOR_COUNT,
+            false => min_count,
+        };
         if count >= min_count && scope == Scope::Address {
             (row.vector, row.purpose) = (Vector::UdpReflection, Purpose::Answer);
-        } else if count >= min_count || row.source_port < FIRST_EPHEMERAL_PORT {
+        } else if count >= min_possible_count {
             row.vector = Vector::UdpReflection;
+        } else if final_count >= Some(MIN_EXPECTED_FRACTION * min_possible_count as f32) {
+            // This purpose gives a sender with few source ports no shape.
+            row.purpose = Purpose::Session;
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use super::buckets::{Span, TICKS_PER_EPOCH};
 use super::noise::{MAX_BURST_TICKS, MIN_BURST_HOST_COUNT, MIN_FLOW_RANGE_SIZE, measure_range};
+use super::octets::UsedOctets;
 use super::row::{FloodRow, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 
@@ -35,15 +36,18 @@ const MAX_UNUSED_ZERO_FRACTION: f64 = 5.0 / 6.0;
 const MIN_CURRENT_BURST_COUNT: usize = 16;
 
 /// A short record with several samples, or the adjacent single samples of one host.
-struct Burst {
-    host: u64,
-    samples: f32,
-    span: Span,
+pub struct Burst {
+    pub host: u64,
+    pub samples: f32,
+    pub span: Span,
     is_current: bool,
 }
 
-/// Returns the most samples of a burst, if the bursts in `block` come from random addresses.
-pub fn find_random_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<f32> {
+/// Returns the most samples of a burst, if the bursts in `block` come from random addresses with `octets`.
+pub fn find_random_burst_samples<F: AddressFamily>(
+    block: &[FloodRow<F>],
+    octets: UsedOctets,
+) -> Option<f32> {
     let sources = split_by_prefix(block, 2 * F::LEVEL_BITS);
     let max_pair_count: f64 = sources.clone().map(|rows| count_pairs(rows.len() as f64)).sum();
     if max_pair_count < MIN_EXPECTED_PAIR_COUNT * MIN_FLOW_RANGE_SIZE as f64 {
@@ -86,7 +90,7 @@ pub fn find_random_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Opt
                 samples,
             });
         }
-        fit.add_source(&mut hosts, measure_range(rows, 0));
+        fit.add_source(&mut hosts, measure_range(rows, 0), octets);
     }
     let span = bursts.iter().map(|burst| burst.span).reduce(Span::extend_to)?;
     let has_short_bursts = fit.short_count >= fit.expected_single_count / 2.0;
@@ -94,10 +98,11 @@ pub fn find_random_burst_samples<F: AddressFamily>(block: &[FloodRow<F>]) -> Opt
         .then_some(max_samples)
 }
 
-/// Returns whether the bursts in `block` come from random addresses, if each has `burst_samples`.
+/// Returns whether the bursts in `block` come from random addresses with `octets`, if each has `burst_samples`.
 pub fn are_equal_bursts_random<F: AddressFamily>(
     block: &[FloodRow<F>],
     burst_samples: f32,
+    octets: UsedOctets,
 ) -> bool {
     let length = f64::from(burst_samples);
     let (mut fit, mut hosts) = (Fit::new(std::iter::once(length), length), Vec::new());
@@ -112,7 +117,7 @@ pub fn are_equal_bursts_random<F: AddressFamily>(
                 samples,
             }
         }));
-        fit.add_source(&mut hosts, measure_range(rows, 0));
+        fit.add_source(&mut hosts, measure_range(rows, 0), octets);
     }
     block
         .iter()
@@ -122,7 +127,7 @@ pub fn are_equal_bursts_random<F: AddressFamily>(
 }
 
 /// Returns the bursts of `block`, in ascending order of host.
-fn list_bursts<F: AddressFamily>(block: &[FloodRow<F>]) -> Vec<Burst> {
+pub fn list_bursts<F: AddressFamily>(block: &[FloodRow<F>]) -> Vec<Burst> {
     let (mut bursts, mut single_rows) = (Vec::new(), Vec::new());
     let mut add_burst = |rows: &[FloodRow<F>]| {
         let span = rows.iter().map(FloodRow::get_span).reduce(Span::extend_to);
@@ -216,8 +221,8 @@ impl Fit {
     }
 
     /// Adds the `hosts` of a range of `size` addresses, except those that stand out.
-    fn add_source(&mut self, hosts: &mut Vec<HostBursts>, size: usize) {
-        let size = size.max(MIN_FLOW_RANGE_SIZE) as f64;
+    fn add_source(&mut self, hosts: &mut Vec<HostBursts>, size: usize, octets: UsedOctets) {
+        let size = octets.count_hosts(size.max(MIN_FLOW_RANGE_SIZE)) as f64;
         let sum_hosts = |hosts: &[HostBursts], get_value: fn(&HostBursts) -> f64| {
             hosts.iter().map(get_value).sum::<f64>()
         };
@@ -248,7 +253,7 @@ impl Fit {
         });
         let [single_count, double_count] = [1.0, 2.0]
             .map(|count| hosts.iter().filter(|it| it.count.round() == count).count() as f64);
-        let zero_count = size - sum_hosts(hosts, |it| it.count.round().min(1.0)) + 1.0;
+        let zero_count = (size - sum_hosts(hosts, |it| it.count.round().min(1.0))).max(0.0) + 1.0;
         let expected = count_pairs(single_count) / zero_count;
         let unused_count = (MAX_UNUSED_FRACTION * size).min(MAX_UNUSED_ZERO_FRACTION * zero_count);
         self.doubles.add_part(Statistic {

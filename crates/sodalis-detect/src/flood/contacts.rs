@@ -225,8 +225,10 @@ pub struct Contacts {
     watched: WatchedContacts,
     /// The epochs since the current generations were empty.
     age: u32,
-    /// The closed epochs since a restart has lost all contacts.
+    /// The closed epochs since a restart, or an outage of all outbound records, has lost contacts.
     restart_age: Option<u32>,
+    /// Whether the open epoch and the previous one have a contact from an outbound record.
+    has_peers: [bool; 2],
 }
 
 impl Contacts {
@@ -248,6 +250,7 @@ impl Contacts {
             );
         };
         for contact in counts.contacts.iter().map(|it| it.0) {
+            self.has_peers[0] |= contact & IS_SERVER == 0;
             add_contact(if contact & IS_SERVER == 0 { Connection } else { Server }, contact);
         }
         for tagged in counts.datagram_contacts.iter().map(|it| it.0) {
@@ -349,7 +352,15 @@ impl Contacts {
         self.restart_age = Some(0);
     }
 
+    /// If some outbound records still arrive, the peers that those excuse cast doubt on the others.
+    pub fn record_fault(&mut self) {
+        if self.has_peers != [true; 2] {
+            self.record_restart();
+        }
+    }
+
     pub fn open_epoch(&mut self, rules: &Rules) {
+        self.has_peers = [false, self.has_peers[0]];
         self.restart_age = self.restart_age.map(|age| age.saturating_add(1));
         self.watched.open_epoch(rules);
         self.age += 1;

@@ -9,7 +9,6 @@ use sodalis_sketch::Vector;
 
 use super::buckets::{Buckets, TICKS_PER_EPOCH, UsualArrivals, Volume};
 use super::classify::Purpose;
-use super::feeds::MAX_SILENCE_SECONDS;
 use super::light_senders::LightSenders;
 use super::recovery::BaselineRecovery;
 use super::region_levels::RegionTraffic;
@@ -126,9 +125,6 @@ struct Traffic {
     samples: f32,
     packets: f32,
     warm_up: Option<Box<WarmUp>>,
-    /// The part of a warm-up that the baseline seemed to have from a silent feed, and the epochs for which that
-    /// feed can return. If it does, the new feed has not replaced it.
-    withheld: (Volume, u32),
     recovery: BaselineRecovery,
     /// The candidate of Boyer and Moore's majority vote among the destinations of those records, and its lead.
     main_address: (u128, f32),
@@ -174,21 +170,6 @@ impl Traffic {
             peak = peak.combine_with(threshold * MAX_INITIAL_CONTROL_TRAFFIC, f32::min);
         }
         (peak - *added).combine_with(Volume::ZERO, f32::max)
-    }
-
-    /// Must follow the open epoch's `initial_rise`, and precede any other change of the baseline.
-    fn update_withheld(&mut self, initial_rise: Volume, rules: &Rules) {
-        let (volume, epoch_count) = self.withheld;
-        self.withheld = match self.warm_up.as_deref() {
-            Some(WarmUp { buckets, added: Some(added), .. }) => {
-                let rest =
-                    (buckets.find_peak() - *added).combine_with(volume, f32::max) - initial_rise;
-                let epoch_count = MAX_SILENCE_SECONDS as u32 / rules.epoch_seconds;
-                (rest.combine_with(Volume::ZERO, f32::max), epoch_count)
-            }
-            None if epoch_count > 0 => (volume, epoch_count - 1),
-            _ => Default::default(),
-        };
     }
 }
 
@@ -302,16 +283,8 @@ impl Destinations {
             let index = ((row.get_span().oldest - 1) / TICKS_PER_EPOCH) as usize;
             warm_up.start_index = Some(warm_up.start_index.map_or(index, |it| it.min(index)));
         }
-        if row.find_return().is_some() {
-            row.add_to_buckets(traffic.recovery.get_returned_buckets(rules));
-        }
-        if row.find_return().is_some_and(|it| it.has_new_peer) {
-            let rate = row.get_volume() * (1.0 / row.get_span().count_epochs());
-            let rise = rate.combine_with(traffic.withheld.0, f32::min);
-            traffic.baseline += rise;
-            traffic.withheld.0 = traffic.withheld.0 - rise;
-            let added = traffic.warm_up.as_mut().and_then(|it| it.added.as_mut());
-            added.into_iter().for_each(|added| *added += rise);
+        if let Some(feed_return) = row.find_return() {
+            row.add_to_buckets(traffic.recovery.get_returned_buckets(feed_return, rules));
         }
         traffic.has_used_space |= !row.has_unused_destination();
         if key.is_region() {
@@ -513,8 +486,9 @@ impl Destinations {
             traffic.max_sampling_interval = 0.0;
             let initial_rise = traffic.compute_initial_rise(key, threshold);
             traffic.baseline += initial_rise;
-            traffic.update_withheld(initial_rise, rules);
-            traffic.recovery.open_epoch(&mut traffic.baseline, bucket_count, rules);
+            let warm_up = traffic.warm_up.as_ref().filter(|it| it.added.is_some());
+            let warm_up = warm_up.map(|it| it.buckets.find_peak());
+            traffic.recovery.open_epoch(&mut traffic.baseline, warm_up, bucket_count, rules);
             if rules.has_baselines() && traffic.rise_limit.is_none() {
                 let rise_weight =
                     if initial_rise == Volume::ZERO { ARRIVAL_RISE_WEIGHT } else { 1.0 };
@@ -553,33 +527,47 @@ impl Destinations {
             } else {
                 Volume::ZERO
             }) || traffic.baseline.get_fraction_of(threshold) >= MIN_BASELINE
-                || traffic.recovery.get_max_baseline().get_fraction_of(threshold)
-                    >= MIN_PREFIX_SURGE
+                || traffic.recovery.get_limit(false).get_fraction_of(threshold) >= MIN_PREFIX_SURGE
         });
     }
 
     pub fn save_baselines(&self, rules: &Rules) -> Vec<SavedBaseline> {
-        let baselines = self.traffic.iter().map(|(&key, traffic)| SavedBaseline {
-            key,
-            baseline: traffic.baseline,
-            initial: traffic.warm_up.as_ref().and_then(|warm_up| warm_up.added),
-        });
-        baselines
-            .filter(|it| it.baseline.get_fraction_of(rules.lowest_flood_threshold) >= MIN_BASELINE)
-            .collect()
+        let get_fraction = |volume: Volume| volume.get_fraction_of(rules.lowest_flood_threshold);
+        let mut saved = Vec::new();
+        for (&key, Traffic { baseline, recovery, warm_up, .. }) in &self.traffic {
+            let [limit, joint_limit] = [false, true].map(|it| recovery.get_limit(it));
+            let has_limits = get_fraction(joint_limit - *baseline) >= MIN_PREFIX_SURGE;
+            if has_limits {
+                saved.push(SavedBaseline { key, baseline: limit, initial: Some(joint_limit) });
+            }
+            if has_limits || get_fraction(*baseline) >= MIN_BASELINE {
+                let initial = warm_up.as_ref().and_then(|warm_up| warm_up.added);
+                saved.push(SavedBaseline { key, baseline: *baseline, initial });
+            }
+        }
+        saved
     }
 
     pub fn restore_baselines(&mut self, baselines: Vec<SavedBaseline>, rules: &Rules) {
-        for SavedBaseline { key, baseline, initial } in baselines {
+        for entries in baselines.chunk_by(|a, b| a.key == b.key) {
+            let SavedBaseline { key, baseline, initial } = entries[entries.len() - 1];
             let traffic = self.traffic.entry(key).or_default();
             traffic.baseline = baseline;
             traffic.usual_arrivals = UsualArrivals(vec![baseline; rules.bucket_count as usize]);
             traffic.warm_up =
                 initial.map(|_| WarmUp { added: initial, ..WarmUp::default() }.into());
+            let limits = match entries {
+                [limits, _] => [limits.baseline, limits.initial.unwrap_or_default()],
+                _ => [baseline; 2],
+            };
+            let warm_up_baseline = limits[0] - initial.unwrap_or_default();
+            traffic.recovery = BaselineRecovery::from_limits(limits, warm_up_baseline, rules);
         }
     }
 }
 
+/// A further entry with the same key may precede it, whose two volumes are those of [`BaselineRecovery::from_limits`].
+/// Release 0.4.0 keeps only the last entry of a key.
 #[derive(Serialize, Deserialize)]
 pub struct SavedBaseline {
     pub key: TrafficKey,

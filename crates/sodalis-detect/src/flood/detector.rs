@@ -67,6 +67,7 @@ impl FloodDetector {
     }
 
     pub fn add_counts(&mut self, counts: &Counts, rules: &Rules) {
+        self.finish_close(rules);
         self.ipv4.contacts.add_contacts(&counts.ipv4, &self.ipv4.noise_key, rules);
         self.ipv6.contacts.add_contacts(&counts.ipv6, &self.ipv6.noise_key, rules);
         for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
@@ -88,6 +89,13 @@ impl FloodDetector {
     /// States that the open epoch lacks records.
     pub fn record_loss(&mut self) {
         self.coverage.has_loss = true;
+    }
+
+    /// States that a fault has removed records of the open epoch.
+    pub fn record_fault(&mut self, rules: &Rules) {
+        self.finish_close(rules);
+        self.ipv4.contacts.record_fault();
+        self.ipv6.contacts.record_fault();
     }
 
     pub fn prepare_close(&mut self, epoch: Epoch, rules: &Rules) {
@@ -125,6 +133,7 @@ impl FloodDetector {
             self.ipv4.restore_state(saved.ipv4, epoch, rules);
             self.ipv6.restore_state(saved.ipv6, epoch, rules);
             self.feeds = saved.feeds;
+            self.feeds.restore_pauses();
             self.record_loss();
         }
     }

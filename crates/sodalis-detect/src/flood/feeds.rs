@@ -122,10 +122,12 @@ struct Feed {
     pauses: Pauses,
 }
 
-/// The epochs without a record of one feed, as far as this process has seen them.
+/// The epochs without a record of one feed.
 #[derive(Clone, Copy, Default)]
 struct Pauses {
     observed_count: u32,
+    /// The part of `observed_count` from before a restart, whose pauses are unknown.
+    restored_count: u32,
     /// The length of the current pause, and of the longest one that was no outage.
     length: u32,
     usual_length: u32,
@@ -149,7 +151,9 @@ impl Pauses {
     /// its feed back within three export intervals.
     fn end_pause(&mut self, max_interval: u32) -> Option<u32> {
         let length = std::mem::take(&mut self.length);
-        let is_known = self.observed_count.saturating_sub(length) >= max_interval;
+        let is_known =
+            self.observed_count.saturating_sub(length).saturating_sub(self.restored_count)
+                >= max_interval;
         let interval = if is_known { self.usual_length + 1 } else { max_interval };
         if length > 3 * interval {
             return Some(length);
@@ -214,6 +218,17 @@ impl Feeds {
             });
         }
         warm_count
+    }
+
+    /// Continues the pauses that the feeds had when they were saved.
+    pub fn restore_pauses(&mut self) {
+        for Feed { age, last_epoch, pauses, .. } in self.feeds.values_mut() {
+            let length =
+                self.last_epoch.zip(*last_epoch).map_or(0, |(a, b)| a.0.saturating_sub(b.0));
+            let length = length.min((*age).into()) as u32;
+            *pauses =
+                Pauses { observed_count: *age, restored_count: *age, length, ..Pauses::default() };
+        }
     }
 
     pub fn find_return(&self, run: &FeedRun) -> Option<FeedReturn> {

@@ -10,6 +10,8 @@ use super::buckets::{Span, TICKS_PER_EPOCH};
 use super::bursts::{are_equal_bursts_random, find_random_burst_samples};
 use super::classify::Purpose;
 use super::dropped_records::{DroppedRecords, DroppedSamples};
+use super::long_bursts::list_repeating_hosts;
+use super::octets::UsedOctets;
 use super::row::{FloodRow, FlowKind, split_by_prefix, sum_samples};
 use crate::address::AddressFamily;
 use crate::scan::noise::{RaisedZones, SOURCES_PER_BLOCK, compute_poisson_quantile};
@@ -17,11 +19,11 @@ use crate::scan::row::COUNT_SCALE;
 
 /// The probability that spoofing gives one host a member's vote. If all of IPv4 is spoofed at each of
 /// 400 members, three of them then vote for the same host in one window of 1,000.
-const FALSE_VOTE_PROBABILITY: f64 = 3e-7;
+pub const FALSE_VOTE_PROBABILITY: f64 = 3e-7;
 /// The fewest hosts of a range from which its noise is estimated.
-const MIN_HOST_COUNT: usize = 16;
+pub const MIN_HOST_COUNT: usize = 16;
 /// The smallest spoofed range that is recognized: an IPv4 /27.
-const MIN_RANGE_SIZE: usize = 32;
+pub const MIN_RANGE_SIZE: usize = 32;
 /// The smallest range whose heavy flows may be spoofed: an IPv4 /24. Real hosts fill smaller ones.
 pub const MIN_FLOW_RANGE_SIZE: usize = 256;
 /// The fewest sources that show each other's noise: an IPv4 /21.
@@ -41,7 +43,7 @@ const MAX_OWN_FLOW_COUNT: usize = 8;
 /// After a drop, the heaviest one in this many prefixes of a range may be real.
 const REAL_PREFIX_DIVISOR: usize = 16;
 /// The bits by which a zone is shorter than a source, and a block than a zone.
-const RANGE_BITS: u32 = 4;
+pub const RANGE_BITS: u32 = 4;
 
 /// Returns the bits of a host that follow its block.
 pub fn get_block_shift<F: AddressFamily>() -> u32 {
@@ -56,11 +58,13 @@ struct DrawSize {
     max: f32,
     /// Whether a draw can leave several records.
     is_divisible: bool,
+    /// Whether the records show bursts from random addresses.
+    is_burst: bool,
 }
 
 /// The draws from which the prefixes of one source are not noise.
 #[derive(Clone, Copy)]
-pub struct Floors {
+pub struct Floors<'a> {
     pub host: f32,
     pub subnet: f32,
     pub source: f32,
@@ -69,9 +73,11 @@ pub struct Floors {
     is_dense: bool,
     /// Whether a record with more than [`MAX_DRAW_SAMPLES`] reaches every floor.
     has_real_flows: bool,
+    /// The result of [`list_repeating_hosts`] for the block. Each of those reaches every floor.
+    repeating_hosts: &'a [u64],
 }
 
-impl Floors {
+impl Floors<'_> {
     /// Returns whether `rows` have at least `floor` draws. In sparse noise, one record that has the samples
     /// of so many typical draws suffices.
     pub fn is_reached<F: AddressFamily>(&self, rows: &[FloodRow<F>], floor: f32) -> bool {
@@ -82,6 +88,8 @@ impl Floors {
         count_draws(rows, self.draw_size) >= floor
             || (!self.is_dense && rows.iter().any(is_flow))
             || (self.has_real_flows && rows.iter().any(is_heavy_flow))
+            || matches!(rows, [first, ..] if self.repeating_hosts.binary_search(&first.get_host()).is_ok()
+                && rows[rows.len() - 1].get_host() == first.get_host())
     }
 
     /// Returns this source, if noise could give it `min_samples`.
@@ -108,10 +116,17 @@ pub fn visit_sources<F: AddressFamily>(
     let (source_shift, block_shift) = (2 * F::LEVEL_BITS, get_block_shift::<F>());
     let mut counts = Vec::new();
     for block in split_by_prefix(rows, block_shift) {
-        let draw_size = estimate_draw_size(block);
+        let octets = UsedOctets::from_block(block);
+        let draw_size = estimate_draw_size(block, octets);
+        let has_small_spoofed_ranges = draw_size.is_burst && octets != UsedOctets::ALL;
         let DroppedSamples { block: block_samples, source: source_samples } =
             dropped_records.get_samples(block[0].get_host() >> block_shift);
         let source_samples = source_samples.max(block_samples / SOURCES_PER_BLOCK as f32);
+        // A full table drops the hosts with a single burst, which show the mean of the long ones.
+        let repeating_hosts = match draw_size.is_divisible && block_samples == 0.0 {
+            true => list_repeating_hosts(block, octets),
+            false => Vec::new(),
+        };
         // Returns the mean of a range of `size` prefixes, which are hosts without their last `shift` bits.
         let mut estimate_mean = |rows: &[FloodRow<F>], shift, size: usize| {
             counts.clear();
@@ -121,6 +136,7 @@ pub fn visit_sources<F: AddressFamily>(
             counts.extend(split_by_prefix(rows, shift).map(|it| count_draws(it, draw_size)));
             let source_count = (size << shift >> source_shift).max(1) as f32;
             let dropped_samples = block_samples.min(source_samples * source_count);
+            let size = if shift == 0 { octets.count_hosts(size).max(counts.len()) } else { size };
             estimate_mean_after_drop(&mut counts, size, dropped_samples / draw_size.typical)
         };
         let [host, source] = [0, source_shift].map(|shift| {
@@ -148,12 +164,17 @@ pub fn visit_sources<F: AddressFamily>(
                     let size = measure_range(rows, 0).max(MIN_RANGE_SIZE);
                     let host_count = split_by_prefix(rows, 0).count();
                     means.host = means.host.max(estimate_mean(rows, 0, size));
-                    has_real_flows = 2 * host_count >= size && is_small_range(rows, zone, size);
+                    has_real_flows = !has_small_spoofed_ranges
+                        && 2 * host_count >= size
+                        && is_small_range(rows, zone, size);
                 }
                 if cached.0 != means {
                     cached = (means, compute_floors::<F>(means, draw_size));
                 }
-                visit(rows, Floors { has_real_flows, ..cached.1 });
+                visit(
+                    rows,
+                    Floors { has_real_flows, repeating_hosts: &repeating_hosts, ..cached.1 },
+                );
             }
         }
     }
@@ -175,23 +196,26 @@ fn count_draws<F: AddressFamily>(rows: &[FloodRow<F>], draw_size: DrawSize) -> f
 }
 
 /// The size is above 1 if a spoofer in `block` sends several packets from each address.
-fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>]) -> DrawSize {
+fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>], octets: UsedOctets) -> DrawSize {
+    // In sparse noise, chance leaves some octets nearly unused.
+    let list_octets =
+        || [octets].into_iter().chain((octets != UsedOctets::ALL).then_some(UsedOctets::ALL));
     let records = block.iter().filter(|row| !row.is_folded());
     let small = records.map(|row| row.samples).filter(|&it| it <= MAX_DRAW_SAMPLES);
     let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
     if 2 * count < block.len()
         && let Some(samples) = find_burst_samples(block)
-        && are_equal_bursts_random(block, samples)
+        && list_octets().any(|it| are_equal_bursts_random(block, samples, it))
     {
-        return DrawSize { typical: samples, max: samples, is_divisible: false };
+        return DrawSize { typical: samples, max: samples, is_divisible: false, is_burst: true };
     }
-    if let Some(samples) = find_random_burst_samples(block) {
-        return DrawSize { typical: samples, max: samples, is_divisible: true };
+    if let Some(samples) = list_octets().find_map(|it| find_random_burst_samples(block, it)) {
+        return DrawSize { typical: samples, max: samples, is_divisible: true, is_burst: true };
     }
     // The mean, less about one standard error.
     let mean = (sum - (count as f32).sqrt()) / count as f32;
     let typical = if count < MIN_HOST_COUNT { 1.0 } else { mean.round().max(1.0) };
-    DrawSize { typical, max: MAX_DRAW_SAMPLES, is_divisible: false }
+    DrawSize { typical, max: MAX_DRAW_SAMPLES, is_divisible: false, is_burst: false }
 }
 
 /// Returns the samples of a burst, if the heavy records of `block` have different multiples of them, and those
@@ -279,7 +303,7 @@ fn is_small_range<F: AddressFamily>(
 
 /// Returns an upper estimate of the mean of `size` Poisson variables, of which `counts` are not 0.
 /// A real sender adds to it no more than a single spoofed record does.
-fn estimate_poisson_mean(counts: &mut [f32], size: usize) -> f32 {
+pub fn estimate_poisson_mean(counts: &mut [f32], size: usize) -> f32 {
     // A tool may leave out the first and the last address of its range.
     let mean = if size - counts.len() > 2 {
         // P(X = 0) = exp(-mean).
@@ -318,9 +342,17 @@ fn estimate_mean_after_drop(counts: &mut [f32], size: usize, dropped_count: f32)
     (mean + 2.0 * (mean / size as f32).sqrt()).max(retained_mean + dropped_count / size as f32)
 }
 
-fn compute_floors<F: AddressFamily>(means: Means, draw_size: DrawSize) -> Floors {
+fn compute_floors<F: AddressFamily>(means: Means, draw_size: DrawSize) -> Floors<'static> {
     let subnet_mean = means.host * (1 << F::LEVEL_BITS) as f32;
     let [host, subnet, source] = [means.host, subnet_mean, means.source]
         .map(|mean| compute_poisson_quantile(mean.into(), FALSE_VOTE_PROBABILITY) as f32);
-    Floors { host, subnet, source, draw_size, is_dense: means.host > 1.0, has_real_flows: false }
+    Floors {
+        host,
+        subnet,
+        source,
+        draw_size,
+        is_dense: means.host > 1.0,
+        has_real_flows: false,
+        repeating_hosts: &[],
+    }
 }

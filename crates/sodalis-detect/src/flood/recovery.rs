@@ -1,10 +1,11 @@
-//! Undoing the fall of a baseline during the outage of a feed.
+//! Restoring the part of a baseline that the outage of a feed has removed.
 //!
-//! A silent feed may be gone for good, so the baselines fall. If it returns, each baseline rises again by that
-//! feed's own rate, but no higher than it has recently been. A flood on that feed cannot raise it further.
+//! A silent feed may be gone for good, so the baselines fall, and a new feed's warm-up takes its traffic for that of
+//! the silent one. If it returns, each baseline rises again by that feed's own rate, but no higher than it would have
+//! been without the outage. A flood on that feed cannot raise it further.
 
 use super::buckets::{Buckets, Volume};
-use super::feeds::MAX_SILENCE_SECONDS;
+use super::feeds::{FeedReturn, MAX_SILENCE_SECONDS};
 use crate::settings::Rules;
 
 #[derive(Default)]
@@ -12,6 +13,10 @@ pub struct BaselineRecovery {
     /// The highest baseline in the current and in the previous period of [`MAX_SILENCE_SECONDS`].
     max_baselines: [Volume; 2],
     period_epoch_count: u32,
+    /// The highest baseline before the latest warm-up.
+    warm_up_baseline: Volume,
+    /// The sum of that and the warm-up's traffic, and the epochs for which a feed that was silent then can return.
+    joint_baseline: (Volume, u32),
     returned: Option<Box<ReturnedTraffic>>,
 }
 
@@ -23,6 +28,8 @@ struct ReturnedTraffic {
     rate: Volume,
     /// What has been added to the baseline.
     added: Volume,
+    /// See [`FeedReturn::has_new_peer`].
+    has_new_peer: bool,
     /// The epochs until no bucket of the outage can lower the baseline any more.
     remaining_epoch_count: u32,
 }
@@ -35,8 +42,9 @@ impl ReturnedTraffic {
 
 impl BaselineRecovery {
     /// Returns the buckets for a record of a feed that has just returned.
-    pub fn get_returned_buckets(&mut self, rules: &Rules) -> &mut Buckets {
+    pub fn get_returned_buckets(&mut self, feed_return: FeedReturn, rules: &Rules) -> &mut Buckets {
         let returned = self.returned.get_or_insert_default();
+        returned.has_new_peer |= feed_return.has_new_peer;
         returned.remaining_epoch_count = rules.bucket_count + 1;
         &mut returned.buckets
     }
@@ -46,19 +54,50 @@ impl BaselineRecovery {
         self.returned.is_some()
     }
 
-    pub fn get_max_baseline(&self) -> Volume {
-        self.max_baselines[0].combine_with(self.max_baselines[1], f32::max)
+    /// Returns the limit of the baseline at the return of a feed, which may have `has_new_peer`.
+    pub fn get_limit(&self, has_new_peer: bool) -> Volume {
+        let joint_baseline = if has_new_peer { self.joint_baseline.0 } else { Volume::ZERO };
+        self.max_baselines.iter().fold(joint_baseline, |max, &it| max.combine_with(it, f32::max))
+    }
+
+    /// The inverse of [`Self::get_limit`] for both values. `warm_up_baseline` lacks the traffic of an unfinished warm-up.
+    pub fn from_limits(
+        [max_baseline, joint_baseline]: [Volume; 2],
+        warm_up_baseline: Volume,
+        rules: &Rules,
+    ) -> Self {
+        Self {
+            max_baselines: [Volume::ZERO, max_baseline],
+            warm_up_baseline,
+            joint_baseline: (joint_baseline, count_silence_epochs(rules)),
+            ..Self::default()
+        }
     }
 
     /// Returns what the open epoch adds to `baseline`.
     pub fn compute_rise(&self, baseline: Volume) -> Volume {
         let Some(returned) = &self.returned else { return Volume::ZERO };
-        let (rate, fall) = (returned.get_rate(), self.get_max_baseline() - baseline);
+        let (rate, fall) = (returned.get_rate(), self.get_limit(returned.has_new_peer) - baseline);
         (rate - returned.added).combine_with(fall, f32::min).combine_with(Volume::ZERO, f32::max)
     }
 
-    /// Adds the open epoch's rise to `baseline`, before that follows the complete buckets.
-    pub fn open_epoch(&mut self, baseline: &mut Volume, bucket_count: usize, rules: &Rules) {
+    /// Adds the open epoch's rise to `baseline`, before that follows the complete buckets. `warm_up` is
+    /// the traffic of new feeds, if it counts as ordinary.
+    pub fn open_epoch(
+        &mut self,
+        baseline: &mut Volume,
+        warm_up: Option<Volume>,
+        bucket_count: usize,
+        rules: &Rules,
+    ) {
+        self.joint_baseline = match (warm_up, self.joint_baseline) {
+            (Some(volume), (joint_baseline, _)) => (
+                (self.warm_up_baseline + volume).combine_with(joint_baseline, f32::max),
+                count_silence_epochs(rules),
+            ),
+            (None, (joint_baseline, epoch_count @ 1..)) => (joint_baseline, epoch_count - 1),
+            (None, _) => Default::default(),
+        };
         let rise = self.compute_rise(*baseline);
         *baseline += rise;
         self.returned.take_if(|returned| {
@@ -68,9 +107,16 @@ impl BaselineRecovery {
             returned.remaining_epoch_count == 0
         });
         self.period_epoch_count += 1;
-        if u64::from(self.period_epoch_count * rules.epoch_seconds) > MAX_SILENCE_SECONDS {
+        if self.period_epoch_count > count_silence_epochs(rules) {
             (self.max_baselines, self.period_epoch_count) = ([*baseline, self.max_baselines[0]], 0);
         }
         self.max_baselines[0] = self.max_baselines[0].combine_with(*baseline, f32::max);
+        if warm_up.is_none() {
+            self.warm_up_baseline = self.get_limit(false);
+        }
     }
+}
+
+fn count_silence_epochs(rules: &Rules) -> u32 {
+    MAX_SILENCE_SECONDS as u32 / rules.epoch_seconds
 }

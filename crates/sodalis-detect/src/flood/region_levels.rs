@@ -1,7 +1,7 @@
 //! Telling a flood of a region from its daily rise, which can exceed the baseline by a threshold too.
 //!
 //! Only a sudden rise starts an alert. It lasts while the traffic exceeds the *ordinary level*, which follows the
-//! gradual changes of the total and none of the sudden ones.
+//! gradual changes of the total and none of the sudden ones. While a flood varies, the level keeps its last slope.
 
 use foldhash::HashMap;
 use sodalis_protocol::Epoch;
@@ -15,11 +15,10 @@ use crate::settings::Rules;
 
 /// The weight of one epoch in [`Level::slope`].
 const SLOPE_WEIGHT: f32 = 1.0 / 8.0;
-/// A change of a flooded region by this part of the threshold is a step of the flood.
-const MIN_FLOOD_STEP: f32 = 1.0 / 2.0;
-/// Each step takes back this part of what the ordinary level has grown in the flood. The errors of many steps would
-/// otherwise add up.
-const STEP_DECAY: f32 = 1.0 / 16.0;
+/// The epochs without a sudden change from which the changes of a flooded region are those of its ordinary traffic.
+const MIN_GRADUAL_EPOCH_COUNT: u32 = 12;
+/// A daily rise exceeds its baseline by at most this many thresholds, and at most doubles it.
+const MAX_BASELINE_LAG: f32 = 4.0;
 
 /// The traffic of one vector to one region in the open epoch.
 pub struct RegionTraffic<'a> {
@@ -47,8 +46,10 @@ struct Flood {
     min_ordinary: Volume,
     /// Its part of the older buckets.
     volume: Volume,
-    /// The complete epochs since its start, and those until no bucket has any of it.
-    age: u32,
+    /// The complete epochs since its last sudden change, and the part of `volume` that they have added.
+    gradual_epoch_count: u32,
+    gradual_change: Volume,
+    /// The epochs until no bucket has any of it.
     remaining_epoch_count: u32,
 }
 
@@ -59,7 +60,12 @@ impl Level {
 }
 
 #[derive(Default)]
-pub struct RegionLevels(HashMap<TrafficKey, Level>);
+pub struct RegionLevels {
+    levels: HashMap<TrafficKey, Level>,
+    /// Those of the regions without a saved level, until the first close. Release 0.4.0 has saved no level, so it is
+    /// taken to be the highest that a daily rise explains.
+    restored_baselines: HashMap<TrafficKey, Volume>,
+}
 
 impl RegionLevels {
     /// Adds the `traffic` of `epoch` without its `excluded` part. Returns whether it has risen suddenly by `min_rise`,
@@ -76,7 +82,13 @@ impl RegionLevels {
         let peak = buckets.find_peak_without(excluded);
         let [lower_quartile, older] = find_older_quantiles(buckets, excluded, rules);
         let older_age = 0.75 * rules.bucket_count as f32 - 0.5;
-        let level = self.0.entry(key).or_insert(Level::new(baseline, Volume::ZERO, epoch));
+        let level = self.levels.entry(key).or_insert_with(|| {
+            let lag = match self.restored_baselines.get(&key) {
+                Some(restored) => restored.combine_with(threshold * MAX_BASELINE_LAG, f32::min),
+                None => Volume::ZERO,
+            };
+            Level::new(baseline + lag, Volume::ZERO, epoch)
+        });
         // The buckets of a busy region also lack the records of an exporter that has paused. A longer drop is real.
         let has_pause = baseline.get_fraction_of(threshold) >= 1.0
             && lower_quartile.packets < baseline.packets / 2.0
@@ -102,19 +114,24 @@ impl RegionLevels {
         if let Some(flood) = &mut level.flood {
             if !is_incomplete {
                 let change = older - flood.volume - expected_older;
-                let step = change.combine_with(change * -1.0, f32::max).get_fraction_of(threshold);
-                let is_rise_pending = flood.age < rules.bucket_count;
-                if is_rise_pending || step >= MIN_FLOOD_STEP {
-                    if !is_rise_pending && is_reached(peak - level.ordinary) {
-                        level.ordinary += (flood.min_ordinary - level.ordinary) * STEP_DECAY;
+                let size = change.combine_with(change * -1.0, f32::max).get_fraction_of(threshold);
+                (flood.gradual_epoch_count, flood.gradual_change) = match size * older_age <= 1.0 {
+                    true => {
+                        (flood.gradual_epoch_count.saturating_add(1), flood.gradual_change + change)
                     }
-                    flood.volume = older - (level.ordinary - level.slope * older_age);
-                } else {
-                    level.slope = limit_change(level.slope + limit_change(change) * SLOPE_WEIGHT);
-                    level.ordinary =
-                        expected_older + limit_change(change) + level.slope * older_age;
+                    false => (0, Volume::ZERO),
+                };
+                if flood.gradual_epoch_count >= MIN_GRADUAL_EPOCH_COUNT {
+                    let change = std::mem::take(&mut flood.gradual_change);
+                    let weight = match flood.gradual_epoch_count {
+                        MIN_GRADUAL_EPOCH_COUNT => 1.0 / MIN_GRADUAL_EPOCH_COUNT as f32,
+                        _ => SLOPE_WEIGHT,
+                    };
+                    level.slope = limit_change(level.slope + change * weight);
+                    level.ordinary = expected_older + change + level.slope * older_age;
                 }
-                (flood.age, level.measured_epoch) = (flood.age.saturating_add(1), epoch);
+                flood.volume = older - (level.ordinary - level.slope * older_age);
+                level.measured_epoch = epoch;
             }
             // Once the alert has expired, the rest of the excess is an error of the level.
             let is_expiring =
@@ -148,11 +165,13 @@ impl RegionLevels {
 
     /// States that `key` has an alert in the epoch of its last update.
     pub fn record_flood(&mut self, key: TrafficKey, rules: &Rules) {
-        if let Some(level) = self.0.get_mut(&key) {
+        if let Some(level) = self.levels.get_mut(&key) {
             let new_flood = Flood {
                 min_ordinary: level.ordinary,
                 volume: Volume::ZERO,
-                age: 0,
+                // The older buckets do not have the flood yet.
+                gradual_epoch_count: MIN_GRADUAL_EPOCH_COUNT,
+                gradual_change: Volume::ZERO,
                 remaining_epoch_count: 0,
             };
             level.flood.get_or_insert(new_flood).remaining_epoch_count = rules.bucket_count + 1;
@@ -161,11 +180,12 @@ impl RegionLevels {
 
     /// Forgets the regions without an update in `epoch`.
     pub fn retain_epoch(&mut self, epoch: Epoch) {
-        self.0.retain(|_, level| level.epoch == epoch);
+        self.levels.retain(|_, level| level.epoch == epoch);
+        self.restored_baselines = HashMap::default();
     }
 
     pub fn save_levels(&self) -> impl Iterator<Item = SavedBaseline> {
-        let levels = self.0.iter().filter(|(_, level)| level.ordinary.packets > 0.0);
+        let levels = self.levels.iter().filter(|(_, level)| level.ordinary.packets > 0.0);
         levels.map(|(key, level)| SavedBaseline {
             key: key.to_level(),
             baseline: level.ordinary,
@@ -178,9 +198,13 @@ impl RegionLevels {
         saved.retain(|it| {
             let region = it.key.find_level_region();
             let level = Level::new(it.baseline, it.initial.unwrap_or_default(), epoch);
-            self.0.extend(region.map(|key| (key, level)));
+            self.levels.extend(region.map(|key| (key, level)));
             region.is_none()
         });
+        let lacks_level =
+            |it: &&SavedBaseline| it.key.is_whole_region() && !self.levels.contains_key(&it.key);
+        self.restored_baselines =
+            saved.iter().filter(lacks_level).map(|it| (it.key, it.baseline)).collect();
     }
 }
 
@@ -191,4 +215,62 @@ fn find_older_quantiles(buckets: &Buckets, excluded: &Buckets, rules: &Rules) ->
         Vec::from_iter(indices.map(|it| buckets.get_total(it) - excluded.get_total(it)));
     totals.sort_unstable_by(|a, b| a.packets.total_cmp(&b.packets));
     [totals[totals.len() / 4], (totals[(totals.len() - 1) / 2] + totals[totals.len() / 2]) * 0.5]
+}
+
+#[cfg(test)]
+mod tests {
+    use sodalis_protocol::DetectionSettings;
+    use sodalis_sketch::Vector;
+
+    use super::*;
+    use crate::flood::buckets::Span;
+    use crate::flood::destinations::Surge;
+    use crate::flood::regions::compute_min_rise;
+    use crate::flood::traffic_key::Destination;
+    use crate::settings::MemberPolicy;
+
+    /// Returns the first epoch with an alert after the restore of a `baseline` without a level. The traffic starts at
+    /// `first_rate`, and rises by 0.055 in each epoch. All rates are in thresholds.
+    fn find_alert_after_upgrade(baseline: f32, first_rate: f32) -> Option<u64> {
+        let rules = Rules::new(&DetectionSettings::default(), &MemberPolicy::default(), 10);
+        let threshold = rules.lowest_flood_threshold;
+        let (baseline, key) =
+            (threshold * baseline, TrafficKey::new(Destination::Region(1), Some(Vector::Syn)));
+        let (mut levels, mut buckets) = (RegionLevels::default(), Buckets::default());
+        levels.restore_levels(&mut vec![SavedBaseline { key, baseline, initial: None }], Epoch(0));
+        let surge = Surge {
+            excess: threshold,
+            threshold,
+            noise_factor: 1.0,
+            initial_packets: None,
+            trusts_warm_up: true,
+            rejected_packets: 0.0,
+            main_address: 0,
+        };
+        (1..40).find(|&index| {
+            buckets.open_epoch(rules.bucket_count as usize).for_each(drop);
+            let volume = threshold * (first_rate + 0.055 * index as f32);
+            buckets.add_volume(volume, Span { newest: 0, oldest: 1 }, true);
+            let is_incomplete = index <= rules.bucket_count.into();
+            let traffic = RegionTraffic { buckets: &buckets, baseline, threshold, is_incomplete };
+            let min_rise = Some(compute_min_rise(&surge, 1000.0));
+            let has_alert = levels.update_level(
+                (key, Epoch(index)),
+                traffic,
+                &Buckets::default(),
+                min_rise,
+                &rules,
+            );
+            levels.retain_epoch(Epoch(index));
+            has_alert
+        })
+    }
+
+    #[test]
+    fn window_without_levels_turns_no_daily_rise_into_a_flood() {
+        assert_eq!(find_alert_after_upgrade(2.4, 4.3), None);
+        assert_eq!(find_alert_after_upgrade(10.0, 12.5), None);
+        assert_eq!(find_alert_after_upgrade(0.1, 1.6), Some(1));
+        assert_eq!(find_alert_after_upgrade(10.0, 15.5), Some(1));
+    }
 }

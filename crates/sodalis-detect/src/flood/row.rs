@@ -12,7 +12,7 @@ use crate::settings::Rules;
 
 /// The time over which a record counts if neither it nor its exporter's settings state a duration.
 /// It is the usual active timeout, and a shorter real one gives the same steady rate.
-const ASSUMED_DURATION_MILLIS: u32 = 60_000;
+pub const ASSUMED_DURATION_MILLIS: u32 = 60_000;
 
 const IS_INITIAL: u8 = 1;
 const IS_UNUSED: u8 = 2;

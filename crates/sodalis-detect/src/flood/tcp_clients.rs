@@ -107,3 +107,44 @@ fn has_other_rows<F: AddressFamily>(rows: &[FloodRow<F>], regions: &HashSet<u64>
         ) || regions.contains(&get_region(row))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use sodalis_flow::FlowRecord;
+    use sodalis_flow::protocol::TCP;
+    use sodalis_protocol::DetectionSettings;
+
+    use super::*;
+    use crate::Counter;
+    use crate::address::Ipv4;
+    use crate::settings::{MemberPolicy, Rules};
+
+    /// The time of a close grows with the verdicts.
+    #[test]
+    #[should_panic(expected = "each close judges all clients")]
+    fn verdicts_do_not_grow_with_the_clients_beside_new_heavy_senders() {
+        let rules = Rules::new(&DetectionSettings::default(), &MemberPolicy::default(), 10);
+        let mut counter = Counter::new(&["198.18.0.0/16".parse().unwrap()], &[]);
+        counter.add_records(&Vec::from_iter((0..100_000_u32).map(|index| FlowRecord {
+            src_addr: ((64 << 24) + (index << 8)).to_be_bytes().into(),
+            dst_addr: [198, 18, 1, 1].into(),
+            protocol: Some(TCP),
+            src_port: Some(40_000),
+            dst_port: Some(443),
+            tcp_flags: Some(0x10),
+            packets: Some(2),
+            bytes: Some(104),
+            ..FlowRecord::EMPTY
+        })));
+        let counts = counter.take_counts();
+        let create_row = |it| FloodRow::<Ipv4>::from_observation(it, u32::MAX, &rules);
+        let rows = Vec::from_iter(counts.ipv4.observations.iter().filter_map(create_row));
+        let [alone, beside_suspects] = [None, Some(get_region(&rows[0]))].map(|region| {
+            let suspect_regions = HashSet::from_iter(region);
+            let surges = SegmentSurges { suspect_regions, large_regions: HashSet::default() };
+            rows.chunks(1).filter(|rows| surges.needs_verdict(rows)).count()
+        });
+        assert_eq!(alone, 0);
+        assert!(beside_suspects < rows.len(), "each close judges all clients");
+    }
+}

@@ -23,12 +23,15 @@ use super::plain;
 use super::region_levels::RegionLevels;
 use super::regions::PrefixExcess;
 use super::row::FloodRow;
+use super::running_floods::RunningFloods;
 use super::senders::Senders;
 use super::table::ShrinkContext;
 use super::tcp_clients::{SegmentSurges, sum_new_segments};
 use super::traffic_key::Destination;
 use super::usual_rates::{LearningContext, UsualRates};
-use super::vector_parts::{SurgeFloods, VectorParts, sum_parts, sum_reflection_ports};
+use super::vector_parts::{
+    ReflectedPorts, SurgeFloods, VectorParts, sum_parts, sum_reflection_ports,
+};
 use super::votes::{EXTENSION_DIVISOR, HeldVotes, NewVotes};
 use crate::address::{AddressFamily, RangeSet, list_excluded_hosts};
 use crate::count::counter::FamilyObservation;
@@ -50,8 +53,10 @@ pub struct FloodTracker<F: AddressFamily> {
     pub contacts: Contacts,
     alerts: Alerts,
     region_levels: RegionLevels,
+    running_floods: RunningFloods,
     /// The last epoch in which reflectors sent from each UDP port.
     reflection_ports: HashMap<u16, Epoch>,
+    reflected_ports: ReflectedPorts,
     /// Of the last closed epoch.
     pub spoofed: SpoofedFloods,
     last_epoch: Option<Epoch>,
@@ -109,7 +114,9 @@ impl<F: AddressFamily> FloodTracker<F> {
             contacts: Contacts::default(),
             alerts: Alerts::default(),
             region_levels: RegionLevels::default(),
+            running_floods: RunningFloods::default(),
             reflection_ports: HashMap::default(),
+            reflected_ports: ReflectedPorts::default(),
             spoofed: SpoofedFloods::default(),
             last_epoch: None,
             unfinished_surges: None,
@@ -321,7 +328,8 @@ impl<F: AddressFamily> FloodTracker<F> {
         let mut senders = parallelism.map_tasks(tasks, |((_, rows), partition)| {
             Senders::from_rows(&rows, partition, &segments, &context)
         });
-        let mut large = LargeSurges::from_senders(&senders, &context, &self.destinations);
+        let running = mem::take(&mut self.running_floods);
+        let mut large = LargeSurges::from_senders(&senders, &context, &self.destinations, running);
         let mut attributed = HashMap::default();
         let votes = if rules.has_baselines() {
             attributed = attribute_floods(&mut senders, &large.flooded, &context);
@@ -337,9 +345,10 @@ impl<F: AddressFamily> FloodTracker<F> {
         let prefix_excess =
             PrefixExcess::compute_by_region(&self.destinations, has_alert, &context);
         large.judge_regions(&prefix_excess, &mut self.region_levels, &context, &self.destinations);
-        let LargeSurges { flooded, spoofed, .. } = large;
-        self.spoofed = spoofed;
-        let reflected = sum_reflection_ports(&senders, partitions, &context);
+        let LargeSurges { flooded, spoofed, running, .. } = large;
+        (self.spoofed, self.running_floods) = (spoofed, running);
+        let reflected =
+            sum_reflection_ports(&mut self.reflected_ports, &senders, partitions, &context);
         let (no_excess, no_parts) = (Buckets::default(), VectorParts::new());
         for (&key, surge) in &surges.by_key {
             let parts = attributed.get(&key).unwrap_or(&no_parts);

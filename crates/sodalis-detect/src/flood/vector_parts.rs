@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
+use sodalis_protocol::Epoch;
 use sodalis_sketch::Vector;
 
 use super::buckets::Buckets;
@@ -26,9 +27,13 @@ pub fn sum_parts<'a>(parts: impl IntoIterator<Item = &'a Buckets>) -> Buckets {
     total
 }
 
-/// Returns for each key of `udp` the traffic of all new senders from the ports of its attributed reflectors. Most of
-/// those are too light for a vote.
+/// For each key of `udp` and source port, the last epoch with an attributed reflector.
+pub type ReflectedPorts = HashMap<(TrafficKey, u16), Epoch>;
+
+/// Returns for each key of `udp` the traffic of all new senders from its reflectors' `ports`, which it updates. Most of
+/// those senders are too light for a vote. The rows of a reflection that has ended stay for the flood window.
 pub fn sum_reflection_ports<F: AddressFamily>(
+    ports: &mut ReflectedPorts,
     senders: &[Senders<F>],
     partitions: &[Partition<F>],
     &EpochContext { epoch, rules, surges, parallelism, .. }: &EpochContext<F>,
@@ -38,7 +43,8 @@ pub fn sum_reflection_ports<F: AddressFamily>(
         row.vector == Vector::UdpReflection && row.get_key().get_vector() == Some(Vector::Udp)
     };
     let reflected_rows = rows.filter(|&(row, &is_attributed)| is_attributed && is_reflected(row));
-    let ports = HashSet::from_iter(reflected_rows.map(|(row, _)| (row.get_key(), row.source_port)));
+    ports.retain(|_, &mut last| rules.is_in_flood_window(last, epoch));
+    ports.extend(reflected_rows.map(|(row, _)| ((row.get_key(), row.source_port), epoch)));
     let mut totals = HashMap::<_, Buckets>::default();
     if ports.is_empty() {
         return totals;
@@ -46,7 +52,7 @@ pub fn sum_reflection_ports<F: AddressFamily>(
     let sum_partition = |partition: &Partition<F>| {
         let mut totals = HashMap::<_, Buckets>::default();
         for row in partition.table.select_rows(surges) {
-            if ports.contains(&(row.get_key(), row.source_port))
+            if ports.contains_key(&(row.get_key(), row.source_port))
                 && !partition
                     .host_rates
                     .get_history(row.get_host(), &[row], false, epoch, rules)

@@ -60,7 +60,7 @@ pub const DEFEATED_PROBERS: [LimitProber; 12] = [
         "SYN records an epoch, by the limit on rows",
         (0, 1_000_000),
         SCALE,
-        find_shrink,
+        find_shrink::<false>,
     ),
     LimitProber::new(
         "HTTPS clients in 30 s, by also filling the cache of connections",
@@ -78,7 +78,7 @@ pub const DEFEATED_PROBERS: [LimitProber; 12] = [
         "Bare ACKs, by an early and a late burst",
         (0, 1_000_000),
         SCALE,
-        compare_bursts,
+        compare_bursts::<false>,
     ),
     LimitProber::new(
         "HTTPS clients in 30 s, by filling their table",
@@ -97,7 +97,7 @@ pub const DEFEATED_PROBERS: [LimitProber; 12] = [
         "Bare ACKs above the limit, by a flood's first epoch",
         (4_500_000, 9_000_000),
         SCALE,
-        find_omissions,
+        find_omissions::<false>,
     ),
     LimitProber::new("A /24's sampled SYNs, by flooding two /24s", (0, 800), 1, flood_two_prefixes),
     LimitProber::new("A /24's sampled SYNs, by a ramp", (1000, 2500), 1, raise_rate),
@@ -115,11 +115,38 @@ pub const DEFEATED_PROBERS: [LimitProber; 12] = [
     ),
 ];
 
+/// The probers of the limit on rows among those, with NTP answers instead of SYN-ACKs.
+pub const NTP_PROBERS: [LimitProber; 3] = [
+    LimitProber::new(
+        "SYN records an epoch, by NTP answers",
+        (0, 1_000_000),
+        SCALE,
+        find_shrink::<true>,
+    ),
+    LimitProber::new(
+        "Bare ACKs, by two bursts with NTP answers",
+        (0, 1_000_000),
+        SCALE,
+        compare_bursts::<true>,
+    ),
+    LimitProber::new(
+        "Bare ACKs above the limit, by NTP answers",
+        (4_500_000, 9_000_000),
+        SCALE,
+        find_omissions::<true>,
+    ),
+];
+
 /// The probers of the limits in `docs/concepts/privacy.md`, and one that is too slow for a test.
 pub const REMAINING_PROBERS: [LimitProber; 5] = [
     SWEEP_PROBER,
     LimitProber::new("HTTPS clients in 30 s, up to 5M", (0, 5_000_000), SCALE, fill_clients),
-    LimitProber::new("Bare ACKs, by a flood's first epoch", (0, 9_000_000), SCALE, find_omissions),
+    LimitProber::new(
+        "Bare ACKs, by a flood's first epoch",
+        (0, 9_000_000),
+        SCALE,
+        find_omissions::<false>,
+    ),
     LimitProber::new(
         "A /24's sampled SYNs from one /14, by its noise floor",
         (0, 800),
@@ -263,9 +290,12 @@ fn draw_acks(count: u32, rng: &mut SeededRng) -> Vec<FlowRecord> {
     (0..count).map(|index| create_ack(draw_client(rng), 2 + index as u8 % 100, 1)).collect()
 }
 
-/// Returns `sample_count` sampled NTP answers from the prober at `index`.
-/// Returns SYN-ACKs, because a full table of rows keeps the answers of UDP servers.
-fn create_reflection(index: u32, sample_count: u64) -> FlowRecord {
+/// Returns `sample_count` sampled NTP answers or SYN-ACKs from the prober at `index`. A full table of rows keeps
+/// the former longer.
+fn create_reflection<const IS_NTP: bool>(index: u32, sample_count: u64) -> FlowRecord {
+    if IS_NTP {
+        return create_time_answer(get_prober(index), [198, 19, 1, 1], sample_count);
+    }
     let syn = create_syn(get_prober(index), [198, 19, 1, 1].into(), 40_000);
     let (packets, bytes) = (Some(sample_count), Some(44 * sample_count));
     FlowRecord { src_port: Some(443), tcp_flags: Some(SYN | ACK), packets, bytes, ..syn }
@@ -273,34 +303,46 @@ fn create_reflection(index: u32, sample_count: u64) -> FlowRecord {
 
 /// Ends the epoch with a flood in which each of 100 probers has one sample. Returns how many are listed,
 /// because the table of rows has kept their earlier one.
-fn count_retained_samples(member: &mut Member) -> f64 {
-    let flood = (0..100).map(|index| create_reflection(index, 1));
-    count_listed_probers(&member.run_epoch(once(create_reflection(100, 2000)).chain(flood)).report)
+fn count_retained_samples<const IS_NTP: bool>(member: &mut Member) -> f64 {
+    let flood = (0..100).map(|index| create_reflection::<IS_NTP>(index, 1));
+    count_listed_probers(
+        &member.run_epoch(once(create_reflection::<IS_NTP>(100, 2000)).chain(flood)).report,
+    )
 }
 
 /// Mixes single samples into a burst at the start of one epoch, and at the end of another.
-fn compare_bursts(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+fn compare_bursts<const IS_NTP: bool>(
+    member: &mut Member,
+    record_count: u32,
+    rng: &mut SeededRng,
+) -> f64 {
     let [early, late] = [0, 1].map(|phase| {
         (0..4).for_each(|_| _ = member.run_epoch(draw_acks(record_count, rng)));
         member.add_records(draw_acks(record_count * phase, rng));
         for index in 0..100 {
-            member.add_records(once(create_reflection(index, 1)).chain(draw_acks(180, rng)));
+            member.add_records(
+                once(create_reflection::<IS_NTP>(index, 1)).chain(draw_acks(180, rng)),
+            );
         }
         member.add_records(draw_acks(record_count * (1 - phase), rng));
-        count_retained_samples(member)
+        count_retained_samples::<IS_NTP>(member)
     });
     early - late
 }
 
 /// Spreads single samples over the epoch.
-fn find_omissions(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+fn find_omissions<const IS_NTP: bool>(
+    member: &mut Member,
+    record_count: u32,
+    rng: &mut SeededRng,
+) -> f64 {
     (0..3).for_each(|_| _ = member.run_epoch(draw_acks(record_count, rng)));
     for index in 0..100 {
         member.add_records(
-            once(create_reflection(index, 1)).chain(draw_acks(record_count / 100, rng)),
+            once(create_reflection::<IS_NTP>(index, 1)).chain(draw_acks(record_count / 100, rng)),
         );
     }
-    count_retained_samples(member)
+    count_retained_samples::<IS_NTP>(member)
 }
 
 /// Returns `count` sampled SYNs from random addresses of `range` to a /24 of `198.(17 + region).0.0/16`.
@@ -332,15 +374,19 @@ fn flood_two_prefixes(member: &mut Member, sample_count: u32, rng: &mut SeededRn
 }
 
 /// Fills the rows between the sources of a later flood. Those before the shrink lose their records.
-fn find_shrink(member: &mut Member, record_count: u32, rng: &mut SeededRng) -> f64 {
+fn find_shrink<const IS_NTP: bool>(
+    member: &mut Member,
+    record_count: u32,
+    rng: &mut SeededRng,
+) -> f64 {
     let mut draw_attempts =
         |count| Vec::from_iter((0..count).map(|_| create_attempt(draw_client(rng), 0)));
     (0..3).for_each(|_| _ = member.run_epoch(draw_attempts(record_count)));
     member.add_records(draw_attempts(record_count));
     for index in 0..100 {
-        member.add_records(once(create_reflection(index, 1)).chain(draw_attempts(200)));
+        member.add_records(once(create_reflection::<IS_NTP>(index, 1)).chain(draw_attempts(200)));
     }
-    count_retained_samples(member)
+    count_retained_samples::<IS_NTP>(member)
 }
 
 /// Finds the scattered sources from which a flood of the clients' /24 is spoofed.

@@ -7,6 +7,7 @@ mod held_vectors;
 mod known_misses;
 mod region_alerts;
 mod shape_table;
+mod staggered_exports;
 mod total_rates;
 
 use std::net::{IpAddr, Ipv4Addr};

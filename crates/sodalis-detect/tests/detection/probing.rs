@@ -3,7 +3,7 @@
 use sodalis_flow::FlowRecord;
 use sodalis_protocol::DetectionSettings;
 
-use crate::limit_probers::{DEFEATED_PROBERS, SWEEP_PROBER};
+use crate::limit_probers::{DEFEATED_PROBERS, LimitProber, NTP_PROBERS, SWEEP_PROBER};
 use crate::prober::{Prober, Signal};
 use crate::traffic::*;
 
@@ -29,7 +29,16 @@ fn ordinary_rate_leaks_under_the_plain_rule_only() {
 
 #[test]
 fn limits_show_no_ordinary_count() {
-    let errors = DEFEATED_PROBERS.iter().map(|prober| (prober.name, prober.measure_errors(40)));
+    assert_probers_fail(&DEFEATED_PROBERS);
+}
+
+#[test]
+fn limit_on_rows_shows_no_ordinary_count_to_a_prober_with_ntp_answers() {
+    assert_probers_fail(&NTP_PROBERS);
+}
+
+fn assert_probers_fail(probers: &[LimitProber]) {
+    let errors = probers.iter().map(|prober| (prober.name, prober.measure_errors(40)));
     let leaks = Vec::from_iter(errors.filter(|(_, it)| it.probing <= 0.85 * it.guessing));
     assert!(leaks.is_empty(), "{leaks:?}");
 }

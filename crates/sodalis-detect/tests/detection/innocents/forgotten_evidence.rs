@@ -233,6 +233,41 @@ fn servers_that_were_asked_before_a_restart_are_spared() {
     assert_eq!(run_epoch(create_answers(ATTACKER, 500, 123, 15), Some(0)), [0, 500]);
 }
 
+#[test]
+fn servers_that_were_asked_during_an_outage_of_the_collector_are_spared() {
+    for (outage_count, keeps_outbound_records) in [(3, false), (40, false), (3, true)] {
+        let mut member = create_member();
+        let list_outbound = || (0..10).map(OUTBOUND_KINDS[0]);
+        (0..30).for_each(|_| _ = run_records(&mut member, list_outbound()));
+        for _ in 0..outage_count {
+            member.add_records(list_outbound().filter(|_| keeps_outbound_records));
+            member.detector.record_fault();
+            member.run_epoch([]);
+        }
+        let mut run_epoch = |answers: Vec<FlowRecord>, duration_millis| {
+            let answers = answers.into_iter().map(|it| FlowRecord { duration_millis, ..it });
+            count_listed(&member.run_epoch(answers.chain(list_outbound())))
+        };
+        // A member that has its requests of that time lists the same answers.
+        let expected_count = if keeps_outbound_records { 500 } else { 0 };
+        let counts = run_epoch(create_answers(INNOCENT, 500, 161, 15), Some(30_000));
+        assert_eq!(counts, [expected_count, 0], "outage_count={outage_count}");
+        assert_eq!(run_epoch(create_answers(ATTACKER, 500, 123, 15), Some(0))[1], 500);
+    }
+}
+
+#[test]
+fn lasting_outage_of_the_outbound_records_hides_no_later_flood() {
+    let mut member = create_member();
+    (0..30).for_each(|_| _ = run_records(&mut member, (0..10).map(OUTBOUND_KINDS[0])));
+    for _ in 0..33 {
+        member.detector.record_fault();
+        run_records(&mut member, []);
+    }
+    member.detector.record_fault();
+    assert_eq!(count_listed(&member.run_epoch(create_answers(ATTACKER, 500, 123, 15))), [0, 500]);
+}
+
 /// Each seed draws the servers' rate and sampling, the ordinary peers, the memory, and the time and length of a fault.
 #[test]
 fn no_fault_lists_a_usual_server() {
@@ -343,6 +378,40 @@ fn single_samples_that_a_full_table_drops_are_counted_in_the_warning() {
         (28_155..=50_000).contains(&dropped_entry_count),
         "dropped_entry_count={dropped_entry_count}"
     );
+}
+
+/// Returns the most that are listed among 50 light servers that start in `first_index`, when a reflection of the same
+/// kind starts in `flood_index`.
+fn count_listed_light_servers(first_index: u32, flood_index: u32) -> usize {
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    let run_epoch = |index| {
+        let mut records = Vec::new();
+        for server in list_spread_hosts(INNOCENT, 50 * u32::from(index >= first_index)) {
+            let answer = create_traffic(Vector::SynAck, server, VICTIM, 100);
+            records.extend(std::iter::repeat_n(answer, rng.random_range(1..3)));
+        }
+        records.extend(create_senders(
+            Vector::SynAck,
+            ATTACKER,
+            30 * u8::from(index >= flood_index),
+            10_000,
+        ));
+        records.iter_mut().for_each(|it| it.age_millis = rng.random_range(0..10_000));
+        member.add_records([create_server_data()]);
+        count_listed(&member.run_epoch(records))[0]
+    };
+    (0..flood_index + 6).map(run_epoch).max().unwrap()
+}
+
+#[test]
+fn light_servers_that_ran_in_the_warm_up_or_for_15_minutes_are_spared() {
+    assert_eq!([count_listed_light_servers(0, 30), count_listed_light_servers(4, 94)], [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "an innocent source has a vote")]
+fn light_servers_that_began_4_minutes_before_a_reflection_are_spared() {
+    assert_eq!(count_listed_light_servers(4, 30), 0, "an innocent source has a vote");
 }
 
 /// Returns the hosts that are listed among 20 bots, and among 500 reflectors beside 12 asked servers, after

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::ICMP;
 use sodalis_sketch::Prefix;
@@ -240,6 +242,31 @@ fn scanners_that_fill_a_range_lose_their_host_votes_only_in_a_whole_source() {
         let counts = (list_sources(&report).len(), list_hosts(&report).len());
         assert_eq!(counts, (source_indices.len(), expected_count), "host_count={host_count}");
     }
+}
+
+#[test]
+fn single_samples_that_are_spoofed_within_a_small_range_list_no_host() {
+    let mut failures = Vec::new();
+    for (name, create_packet) in FIXED_PORT_FLOODS {
+        for prefix_length in [25, 26, 27] {
+            for draws_per_host in [9, 30, 100] {
+                let range = parse_prefix(&format!("45.16.0.0/{prefix_length}"));
+                let released = list_released_prefixes(3, |rng| {
+                    let draw_packet = |_| FlowRecord {
+                        sampling_interval: NonZeroU32::new(4096),
+                        ..create_packet(draw_address(range, rng), rng)
+                    };
+                    (0..draws_per_host << (32 - prefix_length)).map(draw_packet).collect()
+                });
+                failures.extend((count_hosts(&released) > 0).then_some((
+                    name,
+                    range,
+                    draws_per_host,
+                )));
+            }
+        }
+    }
+    assert_eq!(failures, []);
 }
 
 #[test]
@@ -481,7 +508,6 @@ fn spoofed_flood_beyond_the_memory_limit_lists_no_host() {
 }
 
 #[test]
-#[should_panic(expected = "forged addresses are listed")]
 fn dense_spoofed_bursts_without_the_first_and_last_address_of_each_source_list_no_host() {
     let released = list_released_prefixes(8, |rng| {
         let mut records = draw_flows(create_ping, "45.16.0.0/20", 10_000, 100, rng);
@@ -494,9 +520,93 @@ fn dense_spoofed_bursts_without_the_first_and_last_address_of_each_source_list_n
 }
 
 #[test]
-#[should_panic(expected = "bots are missed")]
+fn dense_spoofed_flood_from_part_of_each_source_lists_no_host() {
+    let list_case = |(range, draw_count, burst_length, octets): (
+        &str,
+        u32,
+        u64,
+        RangeInclusive<u8>,
+    )| {
+        let released = list_released_prefixes(7, |rng| {
+            let mut records = draw_flows(create_ping, range, draw_count, burst_length, rng);
+            records.retain(|it| matches!(it.src_addr, IpAddr::V4(source) if octets.contains(&source.octets()[3])));
+            records
+        });
+        (count_hosts(&released) > 0)
+            .then(|| format!("{range} burst_length={burst_length} {octets:?}"))
+    };
+    let cases = [
+        ("45.16.0.0/20", 10_000, 100, 1..=199),
+        ("45.16.0.0/21", 5000, 12, 10..=240),
+        ("45.16.0.0/18", 12_000, 100, 1..=100),
+        ("45.16.0.0/20", 20_000, 1, 1..=149),
+        ("45.16.0.0/22", 2500, 100, 1..=254),
+    ];
+    let failures: Vec<_> = cases.into_par_iter().filter_map(list_case).collect();
+    assert!(failures.is_empty(), "forged addresses are listed: {failures:?}");
+}
+
+/// Returns an epoch with a burst of `samples` from each of `sources`, at random times.
+fn draw_bursts(
+    sources: impl IntoIterator<Item = IpAddr>,
+    samples: RangeInclusive<u64>,
+    rng: &mut SeededRng,
+) -> Vec<FlowRecord> {
+    let create_burst = |source| {
+        let packets = rng.random_range(samples.clone());
+        FlowRecord {
+            src_port: Some(rng.random_range(32_768..60_000)),
+            packets: Some(packets),
+            bytes: Some(40 * packets),
+            age_millis: rng.random_range(0..10_000),
+            ..create_syn(source, get_victim(source), 80)
+        }
+    };
+    sources.into_iter().map(create_burst).collect()
+}
+
+fn draw_sources(range: &str, count: u32, rng: &mut SeededRng) -> Vec<IpAddr> {
+    (0..count).map(|_| draw_address(parse_prefix(range), rng)).collect()
+}
+
+#[test]
+fn few_or_many_bots_with_longer_bursts_are_listed_and_no_forged_address_is() {
+    for (range, draw_count, bot_count, bot_samples) in [
+        ("45.7.0.0/16", 5000, 3, 20..=30),
+        ("45.7.0.0/20", 2000, 100, 16..=24),
+        ("45.7.0.0/22", 2000, 20, 30..=40),
+    ] {
+        let bots =
+            BTreeSet::from_iter(draw_sources(range, bot_count, &mut SeededRng::seed_from_u64(9)));
+        let released = list_released_prefixes(5, |rng| {
+            let forged = draw_bursts(draw_sources(range, draw_count, rng), 6..=14, rng);
+            [forged, draw_bursts(bots.iter().copied(), bot_samples.clone(), rng)].concat()
+        });
+        let hosts = released.iter().filter(|it| it.level.is_host());
+        let hosts = BTreeSet::from_iter(hosts.map(|it| it.to_network().addr()));
+        assert!(
+            hosts.is_subset(&bots) && 10 * hosts.len() >= 9 * bots.len(),
+            "{range} host_count={}",
+            hosts.len()
+        );
+    }
+}
+
+#[test]
+fn second_spoofer_with_longer_bursts_in_a_part_of_the_range_lists_no_host() {
+    for (range, draw_count) in
+        [("45.7.3.0/24", 30), ("45.7.3.0/24", 600), ("45.7.16.0/20", 300), ("45.7.0.0/16", 500)]
+    {
+        let released = list_released_prefixes(7, |rng| {
+            let short = draw_bursts(draw_sources("45.7.0.0/16", 10_000, rng), 6..=14, rng);
+            [short, draw_bursts(draw_sources(range, draw_count, rng), 20..=30, rng)].concat()
+        });
+        assert_eq!(count_hosts(&released), 0, "{range} draw_count={draw_count}");
+    }
+}
+
+#[test]
 fn bots_with_larger_bursts_are_listed_beside_spoofed_bursts_from_their_range() {
-    use rand::Rng;
     let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
     run_idle_epochs(&mut member, 12);
     let range = parse_prefix("45.7.0.0/16");
@@ -519,4 +629,26 @@ fn bots_with_larger_bursts_are_listed_beside_spoofed_bursts_from_their_range() {
         let bot_count = bots.iter().filter(|bot| hosts.contains(&bot.to_string())).count();
         assert!(index == 0 || bot_count >= 450, "bots are missed: index={index} count={bot_count}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bots are missed")]
+fn bots_with_equal_bursts_are_listed_beside_spoofed_bursts_from_their_range() {
+    let bots = draw_sources("45.7.0.0/16", 500, &mut SeededRng::seed_from_u64(9));
+    let released = list_released_prefixes(7, |rng| {
+        let sources = [draw_sources("45.7.0.0/16", 10_000, rng), bots.clone()].concat();
+        draw_bursts(sources, 6..=14, rng)
+    });
+    assert!(count_hosts(&released) >= 450, "bots are missed");
+}
+
+#[test]
+#[should_panic(expected = "forged addresses are listed")]
+fn dense_spoofed_bursts_from_half_of_four_sources_list_no_host() {
+    let released = list_released_prefixes(7, |rng| {
+        let mut records = draw_flows(create_ping, "45.16.0.0/22", 2500, 100, rng);
+        records.retain(|it| matches!(it.src_addr, IpAddr::V4(source) if source.octets()[3] < 150));
+        records
+    });
+    assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
 }

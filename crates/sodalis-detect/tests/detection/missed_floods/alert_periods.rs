@@ -264,16 +264,103 @@ fn long_flow_beside_a_reflection_on_an_unknown_port_adds_no_direct_flood() {
 }
 
 #[test]
-#[should_panic(expected = "the alert outlasts the flood")]
 fn alert_of_a_varying_flood_ends_during_a_daily_rise() {
+    assert_varying_flood_ends(20);
+}
+
+/// The flood lasts from epoch 40 to 109, and the ordinary traffic rises from `rise_index` on.
+fn assert_varying_flood_ends(rise_index: u64) {
     let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
     for index in 0..135_u64 {
         let phase = (index as f64 - 40.0) * std::f64::consts::TAU / 30.0;
         let flood_rate = (420_000.0 + 150_000.0 * phase.sin()) as u64;
-        let rate = 150_000 + 5000 * index.saturating_sub(20);
+        let rate = 150_000 + 5000 * index.saturating_sub(rise_index);
         let rate = rate + flood_rate * u64::from((40..110).contains(&index));
         let rates =
             run_records(&mut member, create_region_traffic(rate, &mut rng)).activity.flood_rates;
         assert!(index < 130 || rates.is_empty(), "the alert outlasts the flood: index={index}");
     }
+}
+
+#[test]
+fn alert_of_a_region_follows_each_kind_of_varying_flood() {
+    let find_failure = |(kind, rise): (&'static str, u64)| {
+        let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+        let is_wrong = |&index: &u64| {
+            let age = index.saturating_sub(40);
+            let flood_rate = match kind {
+                "pulses" => 300_000 * u64::from(age % 10 < 5),
+                "sawtooth" => 250_000 + 20_000 * (age % 12),
+                _ => {
+                    (280_000.0 + 100_000.0 * (age as f64 * std::f64::consts::TAU / 30.0).sin())
+                        as u64
+                }
+            };
+            let flood_rate = flood_rate * u64::from((40..110).contains(&index));
+            let records = create_region_traffic(150_000 + rise * index + flood_rate, &mut rng);
+            let has_alert = !run_records(&mut member, records).activity.flood_rates.is_empty();
+            if has_alert { !(40..118).contains(&index) } else { flood_rate > 0 }
+        };
+        Some((kind, rise, (0..125).find(is_wrong)?))
+    };
+    let cases =
+        [("pulses", 3000), ("pulses", 5000), ("sawtooth", 0), ("sawtooth", 4000), ("sine", 0)];
+    let failures: Vec<_> = cases.into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "the first wrong epochs are {failures:?}");
+}
+
+/// Returns an epoch of 20 GRE tunnels, each to another address.
+fn create_tunnels(first_octet: u8, packets_per_second: u64) -> Vec<FlowRecord> {
+    let tunnels = create_senders(Vector::Gre, first_octet, 20, packets_per_second / 20).into_iter();
+    tunnels
+        .zip(1..)
+        .map(|(it, index)| FlowRecord { dst_addr: [198, 18, 1, index].into(), ..it })
+        .collect()
+}
+
+#[test]
+fn alert_lasts_after_senders_without_votes_have_learned_their_rates() {
+    // The flood comes from the tunnels' own hosts, or from new ones.
+    for first_octet in [46, 45] {
+        let mut member = create_member();
+        for index in 0..140 {
+            let flood = create_tunnels(first_octet, 1_000_000)
+                .into_iter()
+                .filter(|_| (20..120).contains(&index));
+            let report = run_records(&mut member, flood.chain(create_tunnels(46, 4000)));
+            assert_eq!(
+                (list_hosts(&report).len(), !report.activity.flood_rates.is_empty()),
+                (0, (20..119 + WINDOW_EPOCHS).contains(&index)),
+                "first_octet={first_octet} index={index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn alert_ends_with_its_flood_while_usual_senders_exceed_the_baseline() {
+    for flood_rate in [200_000, 1_000_000] {
+        let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+        for index in 0..70 {
+            let rate = 300_000 + 300_000 * u64::from(index >= 20) + 1000 * u64::from(index);
+            let mut records = create_senders(Vector::Udp, 46, 20, rate / 20);
+            records.extend(create_datagrams(
+                (48, 1 << 20),
+                None,
+                flood_rate * u32::from((30..45).contains(&index)),
+                &mut rng,
+            ));
+            assert_eq!(
+                !run_records(&mut member, records).activity.flood_rates.is_empty(),
+                (30..44 + WINDOW_EPOCHS).contains(&index),
+                "flood_rate={flood_rate} index={index}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the alert outlasts the flood")]
+fn alert_of_a_varying_flood_ends_if_a_daily_rise_begins_during_it() {
+    assert_varying_flood_ends(60);
 }

@@ -91,6 +91,32 @@ fn steady_senders_of_bare_acks_are_learned_in_a_warm_up() {
 }
 
 #[test]
+fn udp_flood_that_runs_in_a_warm_up_is_listed_only_if_both_ports_are_random() {
+    use rand::Rng;
+    let mut rng = SeededRng::seed_from_u64(1);
+    for (port_counts, duration_millis, expected_counts) in [
+        ([20_000, 20_000], 0, (20, 1)),
+        ([20_000, 20_000], 9000, (20, 1)),
+        // The requests of NAT addresses, and the answers to one.
+        ([20_000, 1], 0, (0, 0)),
+        ([1, 20_000], 0, (0, 0)),
+    ] {
+        let (mut member, bots) = (create_member(), create_senders(Vector::Udp, 45, 20, 100));
+        for index in 0..30 {
+            let flood = bots.iter().cycle().take(4000).map(|&bot| FlowRecord {
+                src_port: Some(rng.random_range(0..port_counts[0]) + 42_001),
+                dst_port: Some(rng.random_range(0..port_counts[1]) + 7777),
+                duration_millis: Some(duration_millis),
+                ..bot
+            });
+            let report = run_records(&mut member, flood);
+            let counts = (list_hosts(&report).len(), report.activity.flood_rates.len());
+            assert_eq!(counts, expected_counts, "port_counts={port_counts:?} index={index}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the flood is learned")]
 fn flood_of_crafted_packets_that_runs_in_a_warm_up_is_listed() {
     use rand::Rng;
@@ -149,7 +175,6 @@ fn exporter_that_starts_during_a_short_pause_of_another_causes_no_lasting_alert(
 }
 
 #[test]
-#[should_panic(expected = "the false alert lasts")]
 fn exporter_that_starts_during_an_outage_across_a_restart_causes_no_lasting_alert() {
     let consortium = DetectionSettings { flood_noise_packets_per_second: 0, ..Default::default() };
     let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
@@ -270,4 +295,45 @@ fn return_of_a_quiet_exporter_does_not_undo_the_fall_of_other_traffic() {
         let report = run_records(&mut member, create_light_traffic(rate.unwrap().1, &mut rng));
         assert_eq!(report.activity.flood_rates.is_empty(), index < 120, "index={index}");
     }
+}
+
+#[test]
+fn restart_during_an_outage_of_an_exporter_causes_no_alert_at_its_return() {
+    let mut rng = SeededRng::seed_from_u64(1);
+    for (rate, outage_length, restart_offset) in
+        [(1_600_000, 24, 20), (400_000, 60, 2), (400_000, 60, 59), (130_000, 168, 150)]
+    {
+        let (mut member, outage) = (create_noiseless_member(), 36..36 + outage_length);
+        let flood_index = outage.end + 20;
+        for index in 0..=flood_index {
+            if index == outage.start + restart_offset {
+                let saved = postcard::to_stdvec(&member.detector.save_window()).unwrap();
+                member = Member { epoch: member.epoch, ..create_noiseless_member() };
+                member.detector.restore_window(postcard::from_bytes(&saved).unwrap()).unwrap();
+            }
+            let rate = rate * u32::from(!outage.contains(&index))
+                + 150_000 * u32::from(index == flood_index);
+            assert_eq!(
+                run_flushes(&mut member, (index, 1), rate, &mut rng),
+                index == flood_index,
+                "outage={outage:?} restart_offset={restart_offset} index={index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn exporter_that_starts_during_a_long_outage_of_another_causes_no_alert_at_its_return() {
+    let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
+    for index in 0..130 {
+        if index >= 25 {
+            add_separate_records(&mut member, create_light_traffic(150_000, &mut rng));
+        }
+        let rate = if (24..110).contains(&index) { 0 } else { 400_000 };
+        let rates =
+            member.run_epoch(create_light_traffic(rate, &mut rng)).report.activity.flood_rates;
+        assert!(rates.is_empty(), "index={index} {rates:?}");
+    }
+    let report = run_records(&mut member, create_light_traffic(700_000, &mut rng));
+    assert!(!report.activity.flood_rates.is_empty());
 }

@@ -11,7 +11,7 @@ use sodalis_sketch::Report;
 
 use crate::flood_traffic::create_server_data;
 use crate::meter::PortChoice::{Ephemeral, Fixed};
-use crate::meter::{Meter, Workload};
+use crate::meter::{Meter, PacketKind, Workload};
 use crate::surge_models::{COUNTLESS, GRE, create_workload};
 use crate::traffic::*;
 
@@ -212,34 +212,59 @@ fn other_packets_of_each_shape_get_their_votes_and_their_alert() {
     assert!(misses.is_empty(), "{}", misses.join("\n"));
 }
 
-/// Returns the last report for 30 senders that each have one stream to another of `address_count` addresses.
-fn run_separate_streams(protocol: u8, address_count: u32) -> Report {
-    let packets = &[(1, ACK, 540..=540)];
+/// Returns the exports for 30 senders that each have one stream to another of `address_count` addresses.
+fn list_separate_streams(
+    (protocol, packets): (u8, &'static [PacketKind]),
+    address_count: u32,
+    (sampling_interval, flush_millis): (u32, u32),
+) -> Vec<(u32, FlowRecord)> {
+    // The alert of a region needs about 125 samples a second.
+    let packets_per_second = (200 * sampling_interval).max(200_000);
     let flood = create_workload(
         protocol,
         (Ephemeral, Fixed(7777)),
         packets,
-        [30, 1, address_count, 200_000],
+        [30, 1, address_count, packets_per_second],
     );
     let flood = Workload { skew: 1.0, seconds: 10 * FIRST_INDEX..10 * EPOCH_COUNT, ..flood };
-    let meter = Meter { sampling_interval: 500, flush_millis: 15_000, seed: 1 };
-    run_flood(&meter.list_exports(&[flood]), false, Event::None)
+    Meter { sampling_interval, flush_millis, seed: 1 }.list_exports(&[flood])
 }
+
+const STREAMS: [(u8, &[PacketKind]); 6] = [
+    (UDP, &[(1, 0, 540..=540)]),
+    (UDP, &[(1, 0, 1428..=1428)]),
+    (UDP, &[(1, 0, 60..=1200)]),
+    (GRE, &[(1, 0, 540..=540)]),
+    (GRE, &[(1, 0, 1428..=1428)]),
+    (TCP, &[(1, ACK, 540..=540)]),
+];
 
 #[test]
 fn streams_to_separate_addresses_get_an_alert() {
-    for protocol in [UDP, GRE, TCP] {
-        for &address_count in &TARGETS[1..] {
-            let rates = run_separate_streams(protocol, address_count).activity.flood_rates;
-            assert_eq!(rates.len(), 1, "protocol={protocol} address_count={address_count}");
+    let check_stream = |(index, stream): (usize, (u8, &'static [PacketKind]))| {
+        for (offset, &address_count) in TARGETS[1..].iter().enumerate() {
+            let meter = METERS[(index + offset) % 3];
+            let exports = list_separate_streams(stream, address_count, meter);
+            for (is_ipv6, event) in
+                [false, true].into_iter().flat_map(|it| EVENTS.map(|event| (it, event)))
+            {
+                let rates = run_flood(&exports, is_ipv6, event).activity.flood_rates;
+                assert_eq!(
+                    rates.len(),
+                    1,
+                    "{stream:?} address_count={address_count} {meter:?} is_ipv6={is_ipv6} {event:?}"
+                );
+            }
         }
-    }
+    };
+    STREAMS.into_par_iter().enumerate().for_each(check_stream);
 }
 
 #[test]
 #[should_panic(expected = "no vote")]
 fn streams_to_separate_addresses_get_votes() {
-    assert!(!list_sources(&run_separate_streams(UDP, 256)).is_empty(), "no vote");
+    let exports = list_separate_streams(STREAMS[0], 256, METERS[0]);
+    assert!(!list_sources(&run_flood(&exports, false, Event::None)).is_empty(), "no vote");
 }
 
 #[test]

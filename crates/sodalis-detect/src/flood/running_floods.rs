@@ -1,0 +1,62 @@
+//! Keeping the alert of a flood whose senders get no vote.
+//!
+//! Such senders learn their new rates as usual ones within minutes, and would then explain their own flood. So its
+//! alert ends only when the traffic falls, or the baseline has followed it.
+
+use foldhash::HashMap;
+use sodalis_protocol::Epoch;
+use sodalis_sketch::Vector;
+
+use super::buckets::Volume;
+use super::destinations::Surge;
+use super::traffic_key::TrafficKey;
+use crate::settings::Rules;
+
+/// The vectors of tunnels and streams. The heavy senders of any other flood get votes, or show connections.
+const STREAM_VECTORS: [Vector; 3] = [Vector::Udp, Vector::Gre, Vector::OtherProtocol];
+
+/// All volumes are in thresholds.
+struct RunningFlood {
+    /// The most that legitimate senders have left unexplained, and the excess over the baseline at that time.
+    unexplained: f32,
+    excess: f32,
+    last_epoch: Epoch,
+}
+
+#[derive(Default)]
+pub struct RunningFloods(HashMap<TrafficKey, RunningFlood>);
+
+impl RunningFloods {
+    /// Returns whether the `surge` of `key` is a flood: if its `unexplained` part reaches the threshold, or it has
+    /// fallen by less than half of such a part since then.
+    pub fn update_flood(
+        &mut self,
+        (key, epoch): (TrafficKey, Epoch),
+        surge: &Surge,
+        unexplained: Volume,
+    ) -> bool {
+        let is_new_flood = unexplained.get_fraction_of(surge.threshold) >= 1.0;
+        if !key.get_vector().is_some_and(|it| STREAM_VECTORS.contains(&it)) {
+            return is_new_flood;
+        }
+        let [excess, unexplained] = [surge.excess, unexplained]
+            .map(|it| it.get_fraction_of(surge.threshold) * surge.noise_factor);
+        let unexplained = unexplained.min(excess);
+        let running = self.0.get_mut(&key).filter(|it| excess >= it.excess - it.unexplained / 2.0);
+        match running {
+            Some(flood) if !is_new_flood || unexplained <= flood.unexplained => {
+                flood.last_epoch = epoch
+            }
+            _ if is_new_flood => {
+                _ = self.0.insert(key, RunningFlood { unexplained, excess, last_epoch: epoch })
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Forgets the floods whose next export is overdue.
+    pub fn remove_expired(&mut self, epoch: Epoch, rules: &Rules) {
+        self.0.retain(|_, it| epoch.0.wrapping_sub(it.last_epoch.0) < rules.bucket_count.into());
+    }
+}

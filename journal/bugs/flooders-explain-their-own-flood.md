@@ -1,0 +1,10 @@
+# A flood without votes lost its alert once its senders had learned their rates
+
+- **Found by:** A search for the cause of a report that a million GRE packets a second beside 20 light tunnels had no alert. That report's records were not kept.
+- **Symptom:** In 240 random cases, the alert was missing only if the flood came from the tunnels' own hosts. It then ended after about 130 s. A flood from new hosts loses it after their 10 minutes of probation.
+- **Cause:** An established sender learns from a surge, and explains its traffic once it has a quarter of that rate. That takes 80 s, however much it has grown.
+- **Fix:** For UDP, GRE and other protocols, a destination stays flooded until its excess has fallen by half of what was unexplained (`running_floods.rs`). The votes do not change.
+- **Rejected:** Slower learning. It only postpones the end, and keeps innocent senders new for longer.
+- **Cost:** New tunnels that exceed the threshold keep their alert until the baseline has half of their traffic, or they get an override. A restart forgets the state.
+- **Open:** One case had no alert at all. Its flood began 25 s after the first record, in flows whose records had begun in the [warm-up](flood-in-warm-up.md).
+- **Test:** `alert_lasts_after_senders_without_votes_have_learned_their_rates`, and from the other side `alert_ends_with_its_flood_while_usual_senders_exceed_the_baseline`.
