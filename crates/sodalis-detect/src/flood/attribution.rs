@@ -104,7 +104,7 @@ struct Suspects {
     proof: f32,
     /// Their traffic, as a fraction of what a flood of their shape needs.
     load: Buckets,
-    /// The part of `load` with each [`Suspicion::request_port`].
+    /// The part of `load` with each [`Suspicion::request_port`] or [`Suspicion::stream_port`].
     port_loads: HashMap<u16, Buckets>,
 }
 
@@ -135,14 +135,19 @@ impl Suspects {
 /// Which suspects of a group take part in its flood.
 struct Flood {
     needs_certainty: bool,
+    is_stream: bool,
     /// See [`Suspects::find_flooded_ports`].
     ports: Option<HashSet<u16>>,
 }
 
 impl Flood {
     fn includes_suspect(&self, suspicion: &Suspicion) -> bool {
-        let has_port =
-            |ports: &HashSet<u16>| suspicion.request_port.is_some_and(|it| ports.contains(&it));
+        let port = suspicion.request_port.or(suspicion.stream_port);
+        let has_port = |ports: &HashSet<u16>| {
+            // Each bot may stream to a port of its own. If all share one, a length ties no other slow stream to them.
+            (self.is_stream && (!suspicion.is_slow || ports.len() > 1))
+                || port.is_some_and(|it| ports.contains(&it))
+        };
         (suspicion.is_certain || !self.needs_certainty) && self.ports.as_ref().is_none_or(has_port)
     }
 }
@@ -289,7 +294,8 @@ fn judge_senders<F: AddressFamily>(
                     };
                     add_suspect(shape, suspicion);
                     if suspicion.is_other_stream {
-                        let suspicion = Suspicion { is_certain: false, ..suspicion };
+                        let suspicion =
+                            Suspicion { is_certain: false, stream_port: None, ..suspicion };
                         add_suspect(Shape::OtherStream, suspicion);
                     }
                 }
@@ -372,8 +378,8 @@ fn add_up_suspects<F: AddressFamily>(
                 let is_new_source = suspects.last_source.replace(source) != Some(source);
                 suspects.independent_count += u32::from(is_new_source || *shape == Shape::Unserved);
                 suspects.proof += suspicion.proof;
-                let port_load =
-                    suspicion.request_port.map(|it| suspects.port_loads.entry(it).or_default());
+                let port = suspicion.request_port.or(suspicion.stream_port);
+                let port_load = port.map(|it| suspects.port_loads.entry(it).or_default());
                 for load in port_load.into_iter().chain([&mut suspects.load]) {
                     add_load(load, &rows, *shape, scope, context);
                 }
@@ -454,11 +460,8 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
         {
             *reflected_loads.entry((target, part)).or_default() += load;
         }
-        candidates.push((
-            key,
-            load,
-            Flood { needs_certainty, ports: suspects.find_flooded_ports() },
-        ));
+        let (ports, is_stream) = (suspects.find_flooded_ports(), matches!(shape, Shape::Stream(_)));
+        candidates.push((key, load, Flood { needs_certainty, is_stream, ports }));
     }
     candidates.retain(|&((target, vector, shape), load, _)| match shape {
         // One attack often uses many kinds of amplifier. Monitors and pollers get the other answers too.

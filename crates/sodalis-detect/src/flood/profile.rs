@@ -15,6 +15,8 @@ const MANY_UNREPEATED_FLOWS: usize = 12;
 /// Flows last if each has this many packets a second, unless they are as many as random ports give.
 const MIN_LASTING_FLOW_RATE: f32 = 10.0;
 const MAX_LASTING_FLOW_COUNT: f32 = 16_000.0;
+/// Samples share flows if they do that as often as this many equal flows would. Random ports give over ten times as many.
+const MAX_REPEATED_FLOW_COUNT: f32 = 2000.0;
 /// The part of a sender's samples that decides its length or port. The rest may be its ordinary traffic.
 const DOMINANT_FRACTION: f32 = 15.0 / 16.0;
 /// A name server answers lookups if one in this many of its packets is a small answer.
@@ -105,6 +107,8 @@ pub struct Flows {
     pub has_odd_port: bool,
     /// Whether they are streams. Random ports give nearly every packet a flow of its own.
     pub are_lasting: bool,
+    /// Whether they are fewer than random ports give, however slow each is.
+    pub are_repeated: bool,
     /// The estimated packets a second of each flow.
     pub flow_rate: f32,
     /// The pairs of samples that would share a flow, if each flow had one packet a second.
@@ -140,6 +144,7 @@ impl Flows {
             has_odd_port: flows.iter().any(|((_, flow), _)| (flow.1 | flow.2) % 2 == 1),
             are_lasting: pairs > MIN_LASTING_FLOW_RATE * expected_pairs
                 && pairs * MAX_LASTING_FLOW_COUNT > samples * samples / 2.0,
+            are_repeated: pairs * MAX_REPEATED_FLOW_COUNT > samples * samples / 2.0,
             flow_rate: pairs / expected_pairs,
             expected_pairs,
         }

@@ -54,6 +54,8 @@ pub struct Suspicion {
     pub is_like_client: bool,
     /// The one destination port of a sender with many flows.
     pub request_port: Option<u16>,
+    /// The same of a [`Shape::Stream`].
+    pub stream_port: Option<u16>,
     /// Its part of the proof that the ports of its group are random. It is 1 if none is needed.
     pub proof: f32,
     /// Whether legitimate peers send such traffic, so that only their contacts spare them.
@@ -272,7 +274,8 @@ impl<F: AddressFamily> Case<'_, F> {
         let is_like_client = match shape {
             Shape::Control => is_light && profile.size <= Size::Header,
             Shape::ManyFlows | Shape::Spray => {
-                let has_downloads = profile.purpose == Purpose::Segment && self.flows.are_lasting;
+                let has_downloads = profile.purpose == Purpose::Segment
+                    && (self.flows.are_lasting || self.flows.are_repeated);
                 profile.port.is_some() && (is_light || profile.length.is_none() || has_downloads)
             }
             _ => shape == Shape::OtherStream,
@@ -296,6 +299,7 @@ impl<F: AddressFamily> Case<'_, F> {
                 && is_fast,
             is_like_client: is_like_client && !is_crafted,
             request_port: profile.port.filter(|_| matches!(shape, Shape::ManyFlows | Shape::Spray)),
+            stream_port: profile.port.filter(|_| matches!(shape, Shape::Stream(_))),
             proof,
             may_be_requested,
             may_lack_contact,

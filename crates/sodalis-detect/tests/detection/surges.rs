@@ -68,6 +68,28 @@ fn surges_hide_no_attack_in_any_combination() {
     assert!(errors.is_empty(), "{}", errors.join("\n"));
 }
 
+/// These are the combinations of the previous test in which an attack has the packets of the surge.
+#[test]
+fn attack_with_the_packets_of_a_surge_lists_none_of_its_senders() {
+    let find_workload = |workloads: Vec<(&str, Workload)>, name| {
+        workloads.into_iter().find(|it| it.0 == name).unwrap().1
+    };
+    for (surge, attack) in [
+        ("live stream's viewers", "ACK flood"),
+        ("uploads to a video bridge", "UDP flood in one flow"),
+    ] {
+        let workloads =
+            [find_workload(list_surges(), surge), find_workload(list_attacks(), attack)];
+        for meter in list_meters() {
+            assert_eq!(
+                count_sources(&meter.run_workloads(&workloads, SECONDS)),
+                (20, 0),
+                "{surge}, {meter:?}"
+            );
+        }
+    }
+}
+
 #[test]
 fn pulses_that_move_between_three_members_coincide() {
     for (name, attack) in list_attacks() {

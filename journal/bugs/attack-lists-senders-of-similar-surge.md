@@ -1,0 +1,11 @@
+# An attack with the packets of a surge got some of its senders listed
+
+- **Found by:** The extended test `surges_hide_no_attack_in_any_combination`, at 1 in 4,096.
+- **Symptom:** Beside an ACK flood, up to 4 NAT addresses with a live stream's viewers got votes. Beside a UDP flood of another port, 9 uploads to a video bridge did.
+- **Causes:**
+  - A NAT address without a sampled PSH is spared within a crowd only if its flows last. Its 300 flows had 11 packets a second each, and few samples often put that below the limit of 10.
+  - Slow streams join a flood that has their length, unless they are as many as its bots. Only 9 of 1,000 had enough samples to count.
+- **Fix:** Flows that recur as often as 2,000 equal ones are those of clients at any rate. If a flood's fast streams share one port, no slow stream to another port joins it.
+- **Rejected:** More samples for each suspect beside innocents. A busy server always has innocents, so that would have doubled the rate that every bot needs.
+- **Cost:** Within a crowd, bots that send ACKs with options in under 2,000 slow flows are spared too.
+- **Test:** `attack_with_the_packets_of_a_surge_lists_none_of_its_senders`.
