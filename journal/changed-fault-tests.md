@@ -56,7 +56,6 @@ An independent model then read the rows above without a verdict, and every test 
 
 | Test | What it no longer catches |
 | --- | --- |
-| `received_bytes_of_all_four_triples_show_only_the_planted_leaks` | The members do not call the spare, so a wrong upload to it is left to the simulation. The test with three groups is as strict as in 0.4.0. |
 | `spoofed_shapes.rs` | Floods within a /27 have only one case. A test of the memory limit had been deleted without a record. |
 | `limit_probers.rs` | Its probers send SYN-ACKs instead of NTP answers, and so avoid the new rule for UDP answers. |
 | The timeline's test in `events.rs` | An event without `occurred` passes. |
@@ -93,7 +92,6 @@ An independent model read the tests that changed with these last fixes. It found
 | `uploads_that_outlast_the_maximum_seal_deadline…` and `backlog_that_outlasts_the_maximum_seal_deadline…` | They pass if every epoch fails, and ignore false partial marks. |
 | `loss_of_a_primary_during_long_uploads…` | It accepts two missing members in every epoch, although one omission in 36 runs was measured. |
 | `last_uploads_are_awaited_as_long_again…` | It now expects that one late member holds the seal for twice the majority's time, which can fail an epoch. |
-| `released_part_of_a_growing_botnet…` | Its limit was lowered from 85% to 75% before its first commit, after it had failed. |
 | `transition_model.rs` | It drops the snapshot of any failed listing, not only of an interrupted one of BIRD. |
 
 The deployment guide's test failed because a backup now has the pending proposals. It expects them exactly when one is pending, which that model found stricter.
@@ -102,3 +100,9 @@ The output commands of `transition_model.rs` again fail if a listing fails, so n
 The timeline's test in `events.rs` compares `occurred` with the close, and `transitions.rs` asserts the cause that `--withdraw` names, so neither is weaker any more.
 Two of the weaker tests above are strict again. `limit_on_rows_shows_no_ordinary_count_to_a_prober_with_ntp_answers` runs the probers of `limit_probers.rs` with the NTP answers of 0.4.0.
 `single_samples_that_are_spoofed_within_a_small_range_list_no_host` has 36 floods within a /25, /26 or /27, and the test of the memory limit is back in `spoofed_shapes.rs`. Such a flood in heavy records stays an expected failure.
+
+Three members of `received_bytes_of_all_four_triples_show_only_the_planted_leaks` again upload to the spare, and the test expects the planted leaks there.
+`released_part_of_a_growing_botnet…` had its limit lowered from 85% to 75% after it had failed. The system names 83.2%, so the limit is now 82%, and 85% is an expected failure. A smaller protected part would meet it at the cost of privacy.
+
+`steps_hide_the_ordinary_backlog_from_a_prober` was an expected failure. Its prober now allows for the [secret part of the limit](bugs/link-steps-show-backlog.md), and a second expected failure has what that does not hide.
+The fillers of `comparing_repeated_fills…` now have records that are too old for a flood. They had filled the table of flood rows first, whose warning the test took for that of the slow window. No vote was lost, and the bounds are the same.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sodalis_detect::{Counts, PerCountClass};
+use sodalis_detect::{Counts, PerCountClass, SynCredits};
 use sodalis_host::Host;
 use sodalis_ledger::{VersionStore, extend_history};
 use sodalis_net::time::{TimeEstimator, TimeReport, TimeRole};
@@ -54,6 +54,7 @@ const MAX_CONFIRMATION_MILLIS: u64 = 100;
 
 struct State {
     queue: BatchQueue,
+    syn_credits: SynCredits,
     watermarks: ListenerWatermarks,
     /// What the listeners have added to `queue`.
     progress: Progress,
@@ -188,7 +189,7 @@ impl State {
                 true => divisors,
                 false => PerCountClass { scalable: divisors.scalable, ..NO_SUBSAMPLING },
             };
-            if counts.subsample_floods(divisors, &mut rand::rng()) {
+            if counts.subsample_floods(divisors, &mut self.syn_credits, &mut rand::rng()) {
                 self.progress.record_loss(epoch, self.get_backlog_cause(epoch));
             }
             output_bytes += get_batch_size(&counts);
@@ -267,6 +268,7 @@ impl Uplink {
     pub fn new(host: Arc<dyn Host>, settings: LinkSettings) -> Arc<Self> {
         let state = Mutex::new(State {
             queue: BatchQueue::new(MAX_QUEUE_BYTES),
+            syn_credits: SynCredits::default(),
             watermarks: ListenerWatermarks::default(),
             progress: Progress::default(),
             watermark_time: Instant::now(),

@@ -19,7 +19,7 @@ mod window_changes;
 pub use address::{canonicalize_prefix, list_reserved_prefixes};
 pub use count::classify::{get_service, is_omittable};
 pub use count::counter::{Counter, Counts};
-pub use count::subsampling::PerCountClass;
+pub use count::subsampling::{PerCountClass, SynCredits};
 pub use detector::{Detector, EpochReport, PREPARATIONS, Preparation};
 pub use flood::MAX_SPACE_COUNT;
 pub use flood::classify::get_amplification_vector;

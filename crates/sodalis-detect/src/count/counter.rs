@@ -177,6 +177,9 @@ pub struct Counts {
     pub(crate) anomalies: Anomalies,
     /// Tells quiet destinations from a feed that is down.
     pub(crate) has_records: bool,
+    /// Whether [`Self::subsample_floods`] has removed observations.
+    #[serde(default)]
+    pub(crate) is_subsampled: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -194,12 +197,17 @@ pub struct FamilyCounts<F: AddressFamily> {
     /// Those of `contacts` that are neither TCP nor QUIC, each with a bit for its kind.
     #[serde(default, with = "pod_bytes")]
     pub datagram_contacts: Vec<Unaligned<u32>>,
+    /// For those two lists: subsampling may have removed the contacts with fewer trailing zero bits.
+    #[serde(default)]
+    pub contact_sampling_bits: [u8; 2],
 }
 
 impl<F: AddressFamily> FamilyCounts<F> {
     fn merge_counts(&mut self, other: Self) {
         self.contacts.extend(other.contacts);
         self.datagram_contacts.extend(other.datagram_contacts);
+        self.contact_sampling_bits =
+            [0, 1].map(|it| self.contact_sampling_bits[it].max(other.contact_sampling_bits[it]));
         self.observations.extend(other.observations);
         self.connections.merge_records(other.connections);
         self.established_hosts.extend(other.established_hosts);
@@ -229,6 +237,7 @@ impl<F: AddressFamily> FamilyCounts<F> {
             },
             contacts: Vec::with_capacity(self.contacts.len() * 9 / 8),
             datagram_contacts: Vec::new(),
+            contact_sampling_bits: [0; 2],
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
@@ -266,6 +275,7 @@ impl Counts {
         self.ipv6.merge_counts(other.ipv6);
         self.feed_runs.extend(other.feed_runs);
         self.has_records |= other.has_records;
+        self.is_subsampled |= other.is_subsampled;
         self.anomalies.merge_anomalies(other.anomalies);
     }
 
@@ -373,7 +383,7 @@ impl Counter {
     pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
         let (has_omitted, key) = (omitted.totals.record_count > 0, self.ipv4.contact_key);
         omitted.tcp_sources.iter().for_each(|&source| self.counts.add_server(source, &key));
-        let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
+        let Counts { ipv4, ipv6, feed_runs, anomalies, has_records, .. } = &mut self.counts;
         let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
         *has_records |= has_omitted || !records.is_empty();
         self.call_count += 1;
@@ -432,7 +442,7 @@ impl Counter {
         let anomalies = mem::take(&mut self.counts.anomalies);
         let feed_runs = mem::take(&mut self.counts.feed_runs);
         let has_records = mem::take(&mut self.counts.has_records);
-        Counts { ipv4, ipv6, feed_runs, anomalies, has_records }
+        Counts { ipv4, ipv6, feed_runs, anomalies, has_records, is_subsampled: false }
     }
 }
 

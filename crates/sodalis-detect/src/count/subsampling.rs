@@ -2,6 +2,9 @@
 //!
 //! The records to the busiest destinations are sampled again, as if their exporter had a higher sampling
 //! interval. Their estimated rates stay the same. Other destinations keep all their records.
+//!
+//! What exempts a host has no rate, so its loss would list innocent hosts. It has shares of its own, and the
+//! detector learns which contacts may be missing.
 
 use std::mem;
 use std::ops::Add;
@@ -10,7 +13,7 @@ use foldhash::{HashMap, HashSet};
 use rand::Rng;
 
 use super::connection_records::FamilyLogin;
-use super::counter::{Counts, FamilyCounts, FamilyObservation, Unaligned};
+use super::counter::{Counts, FamilyCounts, FamilyObservation, TCP_CODE, Unaligned};
 use crate::address::AddressFamily;
 use crate::flood::feeds::FeedRun;
 
@@ -18,6 +21,19 @@ use crate::flood::feeds::FeedRun;
 const MAX_EXPONENT: usize = 10;
 /// Stands for the destination prefix of contacts and of servers' records, which state none.
 const UNKNOWN_PREFIX: u64 = u64::MAX;
+/// The same for [`FamilyCounts::datagram_contacts`], which must not share the factor of the many connections.
+const DATAGRAM_PREFIX: u64 = u64::MAX - 1;
+/// Gives the established records to a prefix their own share, so that a flood of another kind leaves them whole.
+const ESTABLISHED_BIT: u64 = 1 << 62;
+/// The established records that are kept for each SYN. A client needs one for two SYNs.
+const CREDITS_PER_SYN: u32 = 2;
+/// Bounds the hosts of one family in [`SynCredits`].
+const MAX_CREDITED_HOST_COUNT: usize = 100_000;
+
+/// For each family, the hosts whose SYNs were not sampled, and how many of their next established records are
+/// therefore not sampled either. Without those, a client would look like a scanner.
+#[derive(Default)]
+pub struct SynCredits([HashMap<u64, u32>; 2]);
 
 /// One number for each class of counts. The classes differ in what their sampling costs.
 #[derive(Clone, Copy, Default, PartialEq, Debug)]
@@ -57,10 +73,18 @@ impl Counts {
     }
 
     /// Shrinks each class by about its divisor. Returns whether it has removed any record.
-    pub fn subsample_floods(&mut self, divisors: PerCountClass, rng: &mut impl Rng) -> bool {
-        let old_byte_count = self.get_byte_count();
-        subsample_family(&mut self.ipv4, &mut self.feed_runs, 0, divisors, rng);
-        subsample_family(&mut self.ipv6, &mut self.feed_runs, 1, divisors, rng);
+    pub fn subsample_floods(
+        &mut self,
+        divisors: PerCountClass,
+        credits: &mut SynCredits,
+        rng: &mut impl Rng,
+    ) -> bool {
+        let count_observations =
+            |it: &Self| it.ipv4.observations.len() + it.ipv6.observations.len();
+        let (old_byte_count, old_count) = (self.get_byte_count(), count_observations(self));
+        subsample_family(&mut self.ipv4, &mut self.feed_runs, 0, divisors, credits, rng);
+        subsample_family(&mut self.ipv6, &mut self.feed_runs, 1, divisors, credits, rng);
+        self.is_subsampled |= count_observations(self) < old_count;
         self.get_byte_count() < old_byte_count
     }
 }
@@ -91,8 +115,13 @@ fn subsample_family<F: AddressFamily>(
     runs: &mut [FeedRun],
     family_index: usize,
     divisors: PerCountClass,
+    credits: &mut SynCredits,
     rng: &mut impl Rng,
 ) {
+    let credits = &mut credits.0[family_index];
+    if credits.len() > MAX_CREDITED_HOST_COUNT {
+        credits.clear();
+    }
     let [scalable, probes, exemptions] = compute_class_factors(counts, divisors);
     let get_prefix = F::get_destination_prefix;
     let mut observations = mem::take(&mut counts.observations).into_iter();
@@ -108,6 +137,13 @@ fn subsample_family<F: AddressFamily>(
                 observation.sampled_packets = 1;
                 observation.sampling_interval =
                     observation.sampling_interval.saturating_mul(factor);
+            }
+            if factor == 1
+                && observation.is_used_space_probe()
+                && observation.protocol_code == TCP_CODE
+            {
+                let credit = credits.entry({ observation.host }.into()).or_default();
+                *credit = credit.saturating_add(CREDITS_PER_SYN);
             }
             counts.observations.push(observation);
         }
@@ -127,24 +163,39 @@ fn subsample_family<F: AddressFamily>(
     let mut pairs = mem::take(&mut connections.established_pairs).into_iter().peekable();
     let unknown_factor = exemptions.get_factor(UNKNOWN_PREFIX);
     counts.established_hosts.retain(|&Unaligned(host)| {
-        let Some(pair) = pairs.next_if(|pair| pair.0 == host) else {
-            return is_sampled(unknown_factor);
-        };
-        let is_kept = is_sampled(scalable.get_factor(get_prefix(pair.1)));
-        connections.established_pairs.extend(is_kept.then_some(pair));
+        let pair = pairs.next_if(|pair| pair.0 == host);
+        let factor = pair
+            .map_or(unknown_factor, |it| scalable.get_factor(get_prefix(it.1) | ESTABLISHED_BIT));
+        let is_kept = is_sampled(factor)
+            || credits.get_mut(&host.into()).filter(|it| **it > 0).map(|it| *it -= 1).is_some();
+        connections.established_pairs.extend(pair.filter(|_| is_kept));
         is_kept
     });
-    subsample_contacts(&mut counts.contacts, unknown_factor, rng);
-    subsample_contacts(&mut counts.datagram_contacts, unknown_factor, rng);
+    let [bits, datagram_bits] = &mut counts.contact_sampling_bits;
+    *bits = subsample_contacts(&mut counts.contacts, unknown_factor, rng).max(*bits);
+    let datagram_factor = exemptions.get_factor(DATAGRAM_PREFIX);
+    *datagram_bits =
+        subsample_contacts(&mut counts.datagram_contacts, datagram_factor, rng).max(*datagram_bits);
 }
 
-/// Removes the duplicates, which costs nothing, and then as many others as `factor` still requires.
-fn subsample_contacts(contacts: &mut Vec<Unaligned<u32>>, factor: u32, rng: &mut impl Rng) {
-    if factor > 1 {
-        let (max_count, mut seen) = (contacts.len() as f64 / f64::from(factor), HashSet::default());
-        contacts.retain(|&Unaligned(contact)| seen.insert(contact));
-        contacts.retain(|_| rng.random_bool((max_count / seen.len() as f64).min(1.0)));
+/// Removes the duplicates, which costs nothing, and then as many others as `factor` still requires. Returns the
+/// trailing zero bits from which it has kept every contact.
+///
+/// That sample shows the detector which hosts are no contacts. A random one of the same size finds the frequent contacts.
+fn subsample_contacts(contacts: &mut Vec<Unaligned<u32>>, factor: u32, rng: &mut impl Rng) -> u8 {
+    if factor == 1 {
+        return 0;
     }
+    let (max_count, mut seen) = (contacts.len().div_ceil(factor as usize), HashSet::default());
+    contacts.retain(|&Unaligned(contact)| seen.insert(contact));
+    if contacts.len() <= max_count {
+        return 0;
+    }
+    let divisor = (2 * contacts.len().div_ceil(max_count)).next_power_of_two() as u32;
+    contacts.retain(|&Unaligned(contact)| {
+        contact.is_multiple_of(divisor) || rng.random_ratio(1, divisor)
+    });
+    divisor.ilog2() as u8
 }
 
 /// Returns the factors of the classes, in the order of the fields of [`PerCountClass`].
@@ -166,10 +217,12 @@ fn compute_class_factors<F: AddressFamily>(
         sizes.add_record(get_prefix(login.endpoints.destination), size_of_val(login), 1);
     }
     for &(host, destination) in &connections.established_pairs {
-        scalable.add_record(get_prefix(destination), size_of_val(&host), 1);
+        scalable.add_record(get_prefix(destination) | ESTABLISHED_BIT, size_of_val(&host), 1);
     }
     let login_bytes = exemptions.count_bytes() as usize;
-    let unknown_bytes = count_unscalable_bytes(counts).exemptions - login_bytes;
+    let datagram_bytes = size_of_val(&*counts.datagram_contacts);
+    let unknown_bytes = count_unscalable_bytes(counts).exemptions - login_bytes - datagram_bytes;
+    exemptions.add_record(DATAGRAM_PREFIX, datagram_bytes, 1);
     exemptions.add_record(UNKNOWN_PREFIX, unknown_bytes, 1);
     [
         scalable.compute_factors(divisors.scalable),

@@ -170,16 +170,24 @@ struct Generation {
     sampling_bits: u32,
     /// All contacts, once `contacts` is a sample.
     filter: Option<ContactFilter>,
+    /// The highest [`FamilyCounts::contact_sampling_bits`] of its counts.
+    link_sampling_bits: u32,
 }
 
 impl Generation {
     fn covers_contact(&self, contact: u32) -> bool {
-        contact.trailing_zeros() >= self.sampling_bits
+        contact.trailing_zeros() >= self.sampling_bits && !self.may_have_missed_contact(contact)
+    }
+
+    /// Returns whether a collector may have withheld `contact`, which then neither a filter nor a watch has.
+    fn may_have_missed_contact(&self, contact: u32) -> bool {
+        contact.trailing_zeros() < self.link_sampling_bits
     }
 
     fn may_have_dropped_contact(&self, contact: u32) -> bool {
-        !self.covers_contact(contact)
-            && self.filter.as_ref().is_none_or(|filter| filter.matches_contact(contact))
+        self.may_have_missed_contact(contact)
+            || !self.covers_contact(contact)
+                && self.filter.as_ref().is_none_or(|filter| filter.matches_contact(contact))
     }
 
     #[inline]
@@ -194,7 +202,7 @@ impl Generation {
         if let Some(filter) = &mut self.filter {
             filter.add_contact(contact);
         }
-        if self.covers_contact(contact) {
+        if contact.trailing_zeros() >= self.sampling_bits {
             self.contacts.insert(contact);
         }
         while self.contacts.len() >= capacity {
@@ -204,7 +212,8 @@ impl Generation {
             }
             self.sampling_bits += 1;
             let contacts = mem::take(&mut self.contacts).into_iter();
-            self.contacts = contacts.filter(|&it| self.covers_contact(it)).collect();
+            self.contacts =
+                contacts.filter(|it| it.trailing_zeros() >= self.sampling_bits).collect();
         }
     }
 }
@@ -258,6 +267,16 @@ impl Contacts {
                 if tagged & IS_REQUEST == 0 { Datagram } else { Request },
                 tagged & !IS_REQUEST,
             );
+        }
+        let [bits, datagram_bits] = counts.contact_sampling_bits.map(u32::from);
+        for (kind, bits) in [
+            (Server, bits),
+            (Connection, bits),
+            (Request, datagram_bits),
+            (Datagram, datagram_bits),
+        ] {
+            let known_bits = &mut self.tables[kind as usize][0].link_sampling_bits;
+            *known_bits = bits.max(*known_bits);
         }
         self.watched.add_contacts(counts.contacts.iter().map(|it| it.0));
     }
@@ -328,11 +347,15 @@ impl Contacts {
         rules: &Rules,
         is_unknown: impl Fn(&Generation, u32) -> bool,
     ) -> bool {
+        let peer_tables = &self.tables[ContactKind::Connection as usize];
+        let is_watched = |contact| {
+            self.watched.covers_contact(contact, rules)
+                && !peer_tables.iter().any(|it| it.may_have_missed_contact(contact))
+        };
         let is_uncovered = |kind: ContactKind, contact| {
             self.tables[kind as usize].iter().any(|it| is_unknown(it, contact))
-                && !self.watched.covers_contact(contact, rules)
+                && !is_watched(contact)
         };
-        let peer_tables = &self.tables[ContactKind::Connection as usize];
         let has_outbound_flows = peer_tables.iter().any(|it| !it.contacts.is_empty());
         let precedes_restart = |age: u32| {
             rows.iter().all(|row| row.get_span().oldest > age.saturating_mul(TICKS_PER_EPOCH))

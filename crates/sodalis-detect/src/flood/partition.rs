@@ -35,6 +35,8 @@ pub struct EpochContext<'a, F: AddressFamily> {
     pub surges: &'a Surges,
     pub contacts: &'a Contacts,
     pub excluded_hosts: &'a RangeSet<F::Host>,
+    /// Whether a collector has subsampled records of the flood window.
+    pub is_subsampled: bool,
     pub parallelism: Parallelism,
 }
 

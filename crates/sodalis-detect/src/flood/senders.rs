@@ -100,7 +100,14 @@ impl<F: AddressFamily> Senders<F> {
                     .for_each(add_real_rows),
             }
             let get_host_history = |rows: &[FloodRow<F>], is_initial| {
-                partition.host_rates.get_history(rows[0].get_host(), rows, is_initial, epoch, rules)
+                let history = partition.host_rates.get_history(
+                    rows[0].get_host(),
+                    rows,
+                    is_initial,
+                    epoch,
+                    rules,
+                );
+                adapt_to_subsampling(history, rows, context)
             };
             for rows in split_by_prefix(rows, 0) {
                 let is_excluded = excluded_hosts.contains_host(rows[0].get_host());
@@ -140,7 +147,11 @@ impl<F: AddressFamily> Senders<F> {
             {
                 let (rates, source) = (&partition.source_rates, rows[0].get_source());
                 senders.add_sender(&pooled_rows, false, |it| {
-                    rates.get_history(source, &pooled_rows, it, epoch, rules)
+                    adapt_to_subsampling(
+                        rates.get_history(source, &pooled_rows, it, epoch, rules),
+                        &pooled_rows,
+                        context,
+                    )
                 });
             }
         });
@@ -181,6 +192,20 @@ impl<F: AddressFamily> Senders<F> {
             connects_during_syns: mix.mixed_samples > 0.0 && has_connection_during_syns(rows),
         })
     }
+}
+
+/// Raises a known sender's usual rate to one sample of `rows` in an epoch. It was learned at a lower sampling
+/// interval, so two samples of an unchanged rate could otherwise exceed it many times.
+fn adapt_to_subsampling<F: AddressFamily>(
+    history: History,
+    rows: &[FloodRow<F>],
+    context: &EpochContext<F>,
+) -> History {
+    if !context.is_subsampled || history.packets == 0.0 {
+        return history;
+    }
+    let sample_packets = rows.iter().map(|row| row.estimated_packets / row.samples.max(1.0));
+    History { packets: sample_packets.fold(history.packets, f32::max), ..history }
 }
 
 /// See [`Sender::is_initial`].

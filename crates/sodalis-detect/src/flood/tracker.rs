@@ -51,6 +51,8 @@ pub struct FloodTracker<F: AddressFamily> {
     destinations: Destinations,
     partitions: Vec<Partition<F>>,
     pub contacts: Contacts,
+    /// The closes since a collector last subsampled observations.
+    pub subsampling_age: Option<u32>,
     alerts: Alerts,
     region_levels: RegionLevels,
     running_floods: RunningFloods,
@@ -112,6 +114,7 @@ impl<F: AddressFamily> FloodTracker<F> {
             destinations: Destinations::default(),
             partitions: std::iter::repeat_with(Partition::default).take(PARTITION_COUNT).collect(),
             contacts: Contacts::default(),
+            subsampling_age: None,
             alerts: Alerts::default(),
             region_levels: RegionLevels::default(),
             running_floods: RunningFloods::default(),
@@ -318,7 +321,18 @@ impl<F: AddressFamily> FloodTracker<F> {
             (&self.contacts, &self.excluded_hosts, &self.partitions);
         let row_count = if surges.by_key.is_empty() { 0 } else { self.shrinker.row_count };
         let parallelism = self.parallelism.limit_to_elements(row_count);
-        let context = EpochContext { epoch, rules, surges, contacts, excluded_hosts, parallelism };
+        // Counts can precede the end of the previous close, which then adds one to their age.
+        let is_subsampled =
+            self.subsampling_age.is_some_and(|age| age <= rules.flood_window_epochs);
+        let context = EpochContext {
+            epoch,
+            rules,
+            surges,
+            contacts,
+            excluded_hosts,
+            is_subsampled,
+            parallelism,
+        };
         let selections = parallelism.map_tasks(partitions.iter(), |partition| {
             let rows = partition.table.select_rows(surges);
             (sum_new_segments(&rows, partition, &context), rows)
@@ -415,6 +429,7 @@ impl<F: AddressFamily> FloodTracker<F> {
         };
         let surges = &last_surges;
         self.contacts.open_epoch(rules);
+        self.subsampling_age = self.subsampling_age.map(|age| age.saturating_add(1));
         let held_count = self.count_held_votes();
         let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
         for partition in &mut self.partitions {

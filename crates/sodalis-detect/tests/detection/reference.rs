@@ -212,9 +212,12 @@ fn arbitrary_counts_do_not_panic() {
         let mut draw_bytes = |length| -> Vec<u8> {
             (0..length).map(|_| *[0, 0x2a, 0xff, rng.random()].choose(&mut rng).unwrap()).collect()
         };
-        let lists =
-            [31, 33, 12, 4, 4, 4, 47, 49, 28, 8, 4, 4, 16].map(|size| draw_bytes(size * 3000));
-        let encoded = postcard::to_stdvec(&(lists, [0u8, 0, 0, 1]));
+        let families = [[31, 33, 12, 4, 4, 4], [47, 49, 28, 8, 4, 4]].map(|sizes| {
+            let sampling_bits: [u8; 2] = draw_bytes(2).try_into().unwrap();
+            (sizes.map(|size| draw_bytes(size * 3000)), sampling_bits)
+        });
+        let flags = [0u8, 0, 0, 1, seed as u8 % 2];
+        let encoded = postcard::to_stdvec(&(families, draw_bytes(16 * 3000), flags));
         let counts: Counts = postcard::from_bytes(&encoded.unwrap()).unwrap();
         let mut member = Member::with_memory_limit(4);
         for _ in 0..3 {

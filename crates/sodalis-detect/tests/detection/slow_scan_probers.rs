@@ -135,6 +135,8 @@ fn count_steps_to_overflow(trial: &mut Trial) -> f64 {
         let hosts = filler_count..filler_count + if step < 4 { 500 } else { 100 };
         filler_count = hosts.end;
         let records = hosts.flat_map(|host| (0..17).map(move |index| create_filler(host, index)));
+        // The flood rules ignore such old records, so that their own full table gives no warning.
+        let records = records.map(|record| FlowRecord { age_millis: 1_000_000, ..record });
         let warnings = trial.run_epoch(records).evidence.warnings;
         !warnings.iter().any(|warning| matches!(warning, Warning::MemoryLimitReached { .. }))
     };

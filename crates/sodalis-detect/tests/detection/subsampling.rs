@@ -1,11 +1,13 @@
 //! Counts that a collector has shrunk for a full link.
 
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use rand::{Rng, SeedableRng};
-use sodalis_detect::PerCountClass;
+use sodalis_detect::{PerCountClass, SynCredits};
 use sodalis_flow::FlowRecord;
 
+use crate::flood_traffic::{create_member, create_server_data, list_hosts};
 use crate::traffic::*;
 use crate::used_space::create_scan;
 
@@ -29,7 +31,10 @@ fn subsampled_flood_keeps_its_rate_and_its_sources_and_hides_no_scanner() {
                 .add_records(&Vec::from_iter(flood.chain(probes).chain(create_scan(0..16, 80))));
             let mut counts = member.counter.take_counts();
             let divisors = PerCountClass { scalable: divisor, probes: 1, exemptions: 1 };
-            assert_eq!(counts.subsample_floods(divisors, &mut rng), divisor > 1);
+            assert_eq!(
+                counts.subsample_floods(divisors, &mut SynCredits::default(), &mut rng),
+                divisor > 1
+            );
             member.detector.add_counts(&counts);
             let report = member.run_epoch([]).report;
             (
@@ -41,4 +46,167 @@ fn subsampled_flood_keeps_its_rate_and_its_sources_and_hides_no_scanner() {
     assert!(bytes < whole_bytes / 15, "{bytes} of {whole_bytes} bytes");
     assert!(rate.abs_diff(whole_rate) < whole_rate / 10, "{rate}, expected about {whole_rate}");
     assert_eq!((sources.len(), sources), (52, whole_sources));
+}
+
+const VICTIM: [u8; 4] = [198, 18, 9, 9];
+const REFLECTOR_COUNT: usize = 1500;
+
+/// A member whose unsampled feed passes a full link.
+struct FullLink {
+    member: Member,
+    credits: SynCredits,
+    rng: SeededRng,
+}
+
+impl FullLink {
+    fn new() -> Self {
+        Self {
+            member: create_member(),
+            credits: SynCredits::default(),
+            rng: SeededRng::seed_from_u64(1),
+        }
+    }
+
+    /// Runs an epoch of ten batches, and returns the hosts with a vote. `divisors` are for the scalable
+    /// records and for the exemptions.
+    fn run_epoch(
+        &mut self,
+        [scalable, exemptions]: [usize; 2],
+        create_batch: impl Fn(u8, &mut SeededRng) -> Vec<FlowRecord>,
+    ) -> Vec<String> {
+        for index in 0..10 {
+            self.member.counter.set_arrival(1000 * u64::from(index));
+            let records =
+                create_batch(index, &mut self.rng).into_iter().chain([create_server_data()]);
+            self.member.counter.add_records(&Vec::from_iter(
+                records.map(|it| FlowRecord { sampling_interval: NonZeroU32::new(1), ..it }),
+            ));
+            let (mut counts, divisors) = (
+                self.member.counter.take_counts(),
+                PerCountClass { scalable, probes: 1, exemptions },
+            );
+            counts.subsample_floods(divisors, &mut self.credits, &mut self.rng);
+            self.member.detector.add_counts(&counts);
+        }
+        list_hosts(&self.member.run_epoch([]).report)
+    }
+
+    fn end_warm_up(&mut self, create_batch: impl Fn(u8, &mut SeededRng) -> Vec<FlowRecord>) {
+        (0..12).for_each(|_| _ = self.run_epoch([1, 1], &create_batch));
+    }
+}
+
+fn create_answer(source: IpAddr, packets: u64, size: u64, rng: &mut SeededRng) -> FlowRecord {
+    create_udp(source, VICTIM.into(), (53, rng.random_range(1024..60_000)), packets, size)
+}
+
+/// Returns 120,000 packets of a DNS reflection.
+fn create_reflection(rng: &mut SeededRng) -> Vec<FlowRecord> {
+    let create_record = |index| {
+        create_answer(
+            [46, (index % REFLECTOR_COUNT) as u8, (index % REFLECTOR_COUNT / 256) as u8, 1].into(),
+            4,
+            1400,
+            rng,
+        )
+    };
+    (0..30_000).map(create_record).collect()
+}
+
+fn count_hosts(hosts: &[String], prefix: &str) -> usize {
+    hosts.iter().filter(|host| host.starts_with(prefix)).count()
+}
+
+#[test]
+fn subsampling_lists_no_steady_light_server() {
+    let create_answers = |index: u8, rng: &mut SeededRng| {
+        let servers = (u16::from(index % 2)..2000).step_by(2);
+        let create_record = |it: u16| {
+            let source = [45, it as u8, (it >> 8) as u8, 1].into();
+            create_answer(source, 1, rng.random_range(560..1200), rng)
+        };
+        Vec::from_iter(servers.map(create_record))
+    };
+    for divisor in [8, 32] {
+        let mut link = FullLink::new();
+        link.end_warm_up(create_answers);
+        for epoch_index in 0..7 {
+            let hosts = link.run_epoch([divisor, 1], |index, rng| {
+                [create_answers(index, rng), create_reflection(rng)].concat()
+            });
+            let counts = ["45.", "46."].map(|prefix| count_hosts(&hosts, prefix));
+            // The first epoch of the flood has too few samples of some reflectors.
+            let min_count = REFLECTOR_COUNT - if epoch_index == 0 { 30 } else { 0 };
+            assert!(
+                counts[0] == 0 && counts[1] >= min_count,
+                "divisor={divisor} epoch_index={epoch_index}: {counts:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn subsampling_lists_no_server_that_the_member_has_asked() {
+    // The bulk of the requests is HTTPS, or else DNS as well.
+    for port in [443, 53] {
+        let create_requests = |_, rng: &mut SeededRng| {
+            let create_record = |_| {
+                let peer = [47, rng.random(), rng.random(), 1].into();
+                create_udp([198, 19, rng.random(), 1].into(), peer, (50_000, port), 1, 100)
+            };
+            Vec::from_iter((0..3000).map(create_record))
+        };
+        let mut link = FullLink::new();
+        link.end_warm_up(create_requests);
+        for divisor in [8, 32, 128] {
+            let hosts = link.run_epoch([8, divisor.into()], |index, rng| {
+                let mut records = [create_requests(index, rng), create_reflection(rng)].concat();
+                for server in (0..20).map(|it| IpAddr::from([45, 20 * index + it, divisor, 1])) {
+                    records.push(create_udp(VICTIM.into(), server, (40_000, 53), 600, 70));
+                    records.push(create_answer(server, 600, 1100, rng));
+                }
+                records
+            });
+            let counts = ["45.", "46."].map(|prefix| count_hosts(&hosts, prefix));
+            // Beside innocent servers, some reflectors need the samples of a second epoch.
+            let min_count = if divisor == 8 { 1100 } else { REFLECTOR_COUNT - 10 };
+            assert!(
+                counts[0] == 0 && counts[1] >= min_count,
+                "port={port} divisor={divisor}: {counts:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn subsampling_lists_no_client_of_the_flooded_prefix_and_hides_no_scanner() {
+    let create_connection = |source: IpAddr, rng: &mut SeededRng| FlowRecord {
+        tcp_flags: Some(SYN | ACK | PSH),
+        src_port: Some(rng.random_range(32_768..60_000)),
+        packets: Some(12),
+        bytes: Some(1800),
+        ..create_syn(source, VICTIM.into(), 80)
+    };
+    let [client, scanner] = ["45.7.7.7", "44.7.7.7"].map(parse_address);
+    for is_tcp_flood in [false, true] {
+        let mut link = FullLink::new();
+        link.end_warm_up(|_, _| Vec::new());
+        let hosts = link.run_epoch([64, 1], |index, rng| {
+            let mut records = match is_tcp_flood {
+                false => create_reflection(rng),
+                true => (0..30_000)
+                    .map(|_| create_connection([46, rng.random(), rng.random(), 1].into(), rng))
+                    .collect(),
+            };
+            for target in [2 * index, 2 * index + 1].map(|it| IpAddr::from([198, 18, 2, it])) {
+                records.extend([client, scanner].map(|source| create_syn(source, target, 80)));
+            }
+            // Beside a flood of another kind, they may also precede the SYNs.
+            let count = if is_tcp_flood { 2 } else { 20 * usize::from(index == 0) };
+            records.extend((0..count).map(|_| create_connection(client, rng)));
+            records
+        });
+        let counts = ["45.", "44."].map(|prefix| count_hosts(&hosts, prefix));
+        assert_eq!(counts, [0, 1], "is_tcp_flood={is_tcp_flood}");
+    }
 }

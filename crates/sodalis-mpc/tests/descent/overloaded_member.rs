@@ -246,7 +246,17 @@ fn adjusted_weights_name_as_much_of_a_large_botnet_as_the_counted_ones() {
 fn released_part_of_a_growing_botnet_leaves_votes_for_the_rest() {
     let [counted, adjusted] = count_named_bots(1, &draw_bots(1 << 23, 70_000), 20_000);
     println!("{adjusted} against {counted} hosts");
-    assert!(adjusted > counted * 3 / 4, "{adjusted} against {counted} hosts");
+    assert!(adjusted > counted * 82 / 100, "{adjusted} against {counted} hosts");
+}
+
+#[test]
+#[should_panic(expected = "the protection delays over 15% of the hosts")]
+fn released_part_of_a_growing_botnet_delays_at_most_15_percent_of_it() {
+    let [counted, adjusted] = count_named_bots(1, &draw_bots(1 << 23, 70_000), 20_000);
+    assert!(
+        adjusted > counted * 85 / 100,
+        "the protection delays over 15% of the hosts: {adjusted} against {counted}"
+    );
 }
 
 /// The networks have 1,000 to 10,000 bots, which together exceed the votes of the large layout.

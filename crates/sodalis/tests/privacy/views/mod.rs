@@ -60,6 +60,14 @@ fn create_submissions(stepped: &SteppedCluster, is_busy: bool) -> Vec<Submission
 fn submit_input(stepped: &SteppedCluster, is_busy: bool) -> Vec<Submission> {
     let submissions = create_submissions(stepped, is_busy);
     stepped.upload_all_shards_to_primaries(&submissions);
+    // The spare gets these shares from m03, m05 and m07, and the others from the primaries.
+    if stepped.cluster.consortium.get_groups().contains(&GroupId::D) {
+        for (member, submission) in stepped.members.iter().zip(&submissions).skip(1).step_by(2) {
+            let upload =
+                member.uploader.upload_to_groups_until_certified(submission, &[GroupId::D]);
+            assert!(stepped.block_on(upload).has_confirmation(GroupId::D));
+        }
+    }
     let (client, peer) =
         (&stepped.get_extra_member().uploader.client, &stepped.list_peers(GroupId::A)[0]);
     let padding = vec![vec![0; PADDING_BYTES_PER_HOST * list_hosts(is_busy, 5).len()].into()];
@@ -125,9 +133,9 @@ fn check_received_bytes(group_ids: GroupSet, epochs_per_input: usize) {
     for ((group, view), planted_sizes) in group_ids.into_iter().zip(views).zip(planted_sizes) {
         assert!(view.count_positions() > 100, "group {group} recorded too few messages");
         assert_eq!(view.list_varying_sizes(), planted_sizes, "group {group}");
-        // The members upload nothing to group d.
         let planted_senders = &["member m05", "member m06", "member m07"][..];
-        let expected = if group == GroupId::D { &[] } else { planted_senders };
+        let expected =
+            if group == GroupId::D { &["member m05", "member m07"] } else { planted_senders };
         assert_eq!(view.list_biased_senders(), expected, "group {group}");
     }
 }

@@ -16,7 +16,7 @@ use crate::support::{TestCluster, wait_until};
 
 /// The first upload request of each sender, and the first description of each of its shards.
 ///
-/// Timer delays and retries change which shards share a call, so these tests assume no grouping. The
+/// Retries and the late slot change which shards share a call, so these tests assume no grouping. The
 /// simulation's `upload_calls_have_the_same_shards_and_lengths_whatever_the_traffic` compares it.
 #[derive(Default)]
 pub struct UploadBaseline {
