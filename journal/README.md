@@ -36,6 +36,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Raft, and restarting from a disk that may be old](consensus.md)
 - [Restarts of a majority: the fence, and continuing without a voter](restart-fence.md)
 - [Stragglers and partial contributors](stragglers.md)
+- [The invariants of the seal](seal-invariants.md)
 - [Finding a silent group, and choosing the spare](silence-and-spare.md)
 - [Overload](overload.md)
 - [Where an epoch can lack an entry after 30 s](result-deadline.md)

@@ -1,6 +1,6 @@
 # An overloaded group sealed without healthy members
 
-**Fixed, except for members that trail far behind the others.** Release 0.4.0 has it too.
+**Fixed.** Release 0.4.0 has it too. The waits below were [narrowed later](slow-member-fails-loaded-epoch.md); [the seal's invariants](../seal-invariants.md) has the rules in force.
 
 - **Found by** the [trace of an overload](overload-outlasts-its-cause.md), the runs [with 400 members](../four-groups-on-machines.md), and simulations of [slow links](../stragglers.md).
 - **Symptom:** epochs were published with 7 of 30 healthy members, or withheld with none, if the nodes' links or cores needed over 10 s for the uploads. A backlog after a pause, or the loss of a primary during long uploads, sufficed.
@@ -38,23 +38,19 @@ These are the contributors of successive epochs in the simulation, with 30 membe
 ## Regression: three slow members failed every epoch
 
 An independent model that tested the fix gave five members links that need 4.5 s, and three others much slower ones. The second row then had no limit. It relied on two failed epochs with the same majority to end the wait for those members, but every second epoch was aborted without any.
-The wait now ends with a seal, and the members that it lacks do not count in the next epoch. So they fail at most one. The test is `slow_minority_beside_a_slow_majority_fails_at_most_one_epoch`.
+The wait now ends with a seal, and the members that it lacks do not count in the next epoch. So they fail at most one.
 
-## What remains
+## The wait for the last member
 
-A group cannot tell its own full links from its members' slow ones. A minority that needs over twice as long as the majority counts as slow itself. One that needs less, but over 10 s, makes every second epoch fail.
-
-One member must not be able to fail an epoch, and a group cannot tell it from the last healthy member. So the wait for it is bounded. A quarter of the majority's time was tried first, and left out one of 12 members in 2 of 30 simulated losses of a primary, and in most epochs on saturated links.
-It now gets the majority's whole time, if that is over `seal_deadline_ms`. One of 36 such losses still left it out, by 0.1 s. It can fail an epoch in which twice that time and the evaluation exceed 20 s.
-
-Probes that wait behind the uploads on links below about 250 Mbit/s can demote healthy nodes. The moved shards then failed the epoch in 2 of 10 seeds at 70 Mbit/s. That is open.
+A quarter of the majority's time was tried first, and left out one of 12 members in 2 of 30 simulated losses of a primary, and in most epochs on saturated links.
+With the majority's whole time, one of 36 such losses still left it out, by 0.1 s, and [one member could fail an epoch](slow-member-fails-loaded-epoch.md).
 
 ## Cost
 
-If most members have slow links themselves, epochs fail that the others could have had. Over a tenth of the members, and at least 14, can fail an epoch by delivering 0.7 s apart; they could only delay it before. No message or format changes.
+If most members have slow links themselves, epochs fail that the others could have had. No message or format changes.
 A group of 0.4.0 still seals at the deadline, but every manifest has the union of three seals.
 
 ## Tests
 
 Four tests of the maximum deadline and the last uploads in `seal_arrivals.rs` of `sodalis-protocol`; in `sodalis-simulation`, `backlog_that_outlasts_the_maximum_seal_deadline_leaves_out_no_member` in `overload.rs`, and these in `slow_uploads.rs`:
-`uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member`, which was an expected failure, the two `links_that_need_over_an_epoch_*` and `loss_of_a_primary_during_long_uploads_leaves_out_no_backlog`.
+`uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member`, which was an expected failure, `links_that_need_over_an_epoch_for_the_uploads_carry_every_second_epoch` and `loss_of_a_primary_during_long_uploads_leaves_out_no_member`.

@@ -253,8 +253,10 @@ pub const FETCH_TIMEOUT: Duration = from_millis(5_000);
 pub const COPY_TIMEOUT: Duration = from_millis(6_000);
 /// For an evaluator's confirmation of a submission's shards, which may wait for their copies.
 pub const CHECK_TIMEOUT: Duration = from_millis(7_000);
-/// For one call with shards from a gateway, including its wait behind the earlier ones.
-pub const UPLOAD_TIMEOUT: Duration = from_millis(8_000);
+/// For one call with shards from a gateway, including its wait behind the earlier ones. It is the
+/// default endorsement deadline, because a repetition would discard the bytes that a full link has carried.
+/// A silent connection fails earlier, and a new roster moves the shards of a hung node.
+pub const UPLOAD_TIMEOUT: Duration = from_millis(20_000);
 /// Shares count as lost only after this long, because a restarting node or gateway may have them.
 pub const SHARE_LOSS_TIMEOUT: Duration = from_millis(8_000);
 /// A new or returning evaluator gets this long to fetch its group's copies, which it requests again
@@ -327,6 +329,12 @@ assert_increasing!(
     COUNT_PRIORITY_DURATION,
     COUNT_DELIVERY_TIMEOUT
 );
+
+// Threads.
+
+/// An idle blocking thread exits after this long. A pool wakes its threads in turn, so with a timeout that
+/// spans an epoch, the ordinary jobs would keep every thread that an overload has started.
+pub const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = from_millis(2_000);
 
 // Administration commands.
 

@@ -19,7 +19,7 @@ struct Load {
 /// Pauses all nodes once. The epoch before that must be complete, and so must those that close
 /// afterwards.
 fn check_recovery(load: Load, pause: Duration) {
-    check_load(load, async |cluster| {
+    check_load(0, load, async |cluster| {
         let epoch = cluster.get_current_epoch();
         cluster.check_promises(epoch..epoch + 1).await;
         let epoch = pause_all_nodes(cluster, pause).await;
@@ -36,8 +36,8 @@ async fn pause_all_nodes(cluster: &Cluster, pause: Duration) -> Epoch {
 }
 
 /// Runs `test` under `load`. Every epoch must have all members or fail.
-fn check_load(load: Load, test: impl AsyncFnOnce(&Cluster)) {
-    let report = run_simulation(0, async |world| {
+fn check_load(seed: u64, load: Load, test: impl AsyncFnOnce(&Cluster)) {
+    let report = run_simulation(seed, async |world| {
         world.set_groups(GroupSet::FOUR);
         let message_cpu_time = Duration::from_micros(load.message_cpu_micros);
         world.set_capacity(Capacity { message_cpu_time, ..Capacity::REFERENCE });
@@ -69,14 +69,34 @@ fn overload_of_many_members_ends_after_a_pause_of_any_length() {
     }
 }
 
+const EXCESSIVE_LOAD: Load =
+    Load { member_count: 12, message_cpu_micros: 700, competitor_count: 7 };
+
+/// Epochs may fail while the load lasts, but not the third after its end.
 #[test]
 fn backlog_that_outlasts_the_maximum_seal_deadline_leaves_out_no_member() {
-    let load = Load { member_count: 12, message_cpu_micros: 700, competitor_count: 7 };
-    check_load(load, async |cluster| {
+    check_load(0, EXCESSIVE_LOAD, async |cluster| {
         cluster.wait_for_result(cluster.get_current_epoch()).await;
         let epoch = pause_all_nodes(cluster, Duration::from_secs(16)).await;
         cluster.wait_for_result(epoch + 2).await;
+        for node in cluster.nodes.iter_values().flatten() {
+            node.conditions.send_modify(|it| it.cpu_competitor_count = 0);
+        }
+        let epoch = cluster.get_current_epoch() + 2;
+        cluster.check_promises(epoch..epoch + 1).await;
     });
+}
+
+/// Known issue: waits for a core lengthen the link probes unevenly, and demote healthy nodes.
+#[test]
+#[should_panic(expected = "failed: Some(Timeout)")]
+fn first_epoch_under_an_excessive_load_is_published() {
+    for seed in 0..16 {
+        check_load(seed, EXCESSIVE_LOAD, async |cluster| {
+            let epoch = cluster.get_current_epoch();
+            cluster.check_promises(epoch..epoch + 1).await;
+        });
+    }
 }
 
 /// The new members never start their gateways.

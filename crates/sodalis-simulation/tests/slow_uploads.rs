@@ -1,14 +1,12 @@
 //! Uploads that reach only some groups in time.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
 use rayon::prelude::*;
-use sodalis_protocol::ledger::Status;
 use sodalis_protocol::submission::choose_seed_group;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupId, GroupSet, Triple};
+use sodalis_protocol::{GroupId, GroupSet, Triple};
 use sodalis_simulation::cluster::{
     Cluster, ClusterOptions, ClusterShape, LayoutSize, create_consortium,
 };
@@ -82,7 +80,7 @@ fn straggler_returns_by_any_upload_that_ends_before_the_seal_deadline() {
 
 /// Five members' own links need `majority_millis`, and from the second epoch on, three others never finish.
 #[test]
-fn slow_minority_beside_a_slow_majority_fails_at_most_one_epoch() {
+fn slow_minority_beside_a_slow_majority_fails_no_epoch() {
     [4_500, 8_000].into_par_iter().for_each(|majority_millis| {
         let report = run_simulation(0, async |world| {
             world.set_groups(GroupSet::FOUR);
@@ -106,7 +104,7 @@ fn slow_minority_beside_a_slow_majority_fails_at_most_one_epoch() {
             let results = cluster.list_results(&cluster.gateways[0]);
             let counts = Vec::from_iter(results[1..].iter().map(|it| it.contributors.len()));
             assert!(
-                counts.len() >= 4 && counts.iter().filter(|&&count| count != 5).count() <= 1,
+                counts.len() >= 4 && counts.iter().all(|&count| count == 5),
                 "majority_millis={majority_millis}: the contributor counts are {counts:?}"
             );
         });
@@ -152,17 +150,17 @@ fn uploads_that_outlast_the_seal_deadline_leave_out_no_member() {
     assert_eq!(violations.collect::<Vec<_>>(), [""; 0]);
 }
 
-/// The nodes' links need over 10 s for all uploads. The epoch may fail.
+/// The nodes' links need over 10 s for all uploads.
 #[test]
 fn uploads_that_outlast_the_maximum_seal_deadline_leave_out_no_member() {
-    let mut violations = list_violations_at_link_rate(70.0);
-    violations.retain(|it| !it.ends_with("failed: Some(Timeout)"));
-    assert_eq!(violations, [""; 0]);
+    let link_rates = [66.0, 70.0, 74.0];
+    let violations = link_rates.into_par_iter().flat_map_iter(list_violations_at_link_rate);
+    assert_eq!(violations.collect::<Vec<_>>(), [""; 0]);
 }
 
-/// Runs `test` on 12 members, with `link_rate` Mbit/s at each node.
-fn check_slow_links(groups: GroupSet, link_rate: f64, test: impl AsyncFnOnce(&Cluster)) {
-    let report = run_simulation(0, async |world| {
+/// Runs `test` on 12 members, with `link_rate` Mbit/s at each node. Every epoch must have all of them or fail.
+fn check_slow_links(seed: u64, groups: GroupSet, link_rate: f64, test: impl AsyncFnOnce(&Cluster)) {
+    let report = run_simulation(seed, async |world| {
         world.set_groups(groups);
         let shape = ClusterShape { member_count: 12, ..ClusterShape::SMALLEST };
         let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
@@ -171,57 +169,45 @@ fn check_slow_links(groups: GroupSet, link_rate: f64, test: impl AsyncFnOnce(&Cl
             node.conditions.send_modify(|it| it.link_mbit_per_second = Some(link_rate));
         }
         test(&cluster).await;
+        cluster.check_no_member_is_omitted();
     });
-    assert_eq!(report.violations, [""; 0], "link_rate={link_rate}");
-}
-
-/// Returns four epochs whose uploads need over 10 s each. Each must have all members or fail, on time.
-async fn run_four_epochs(cluster: &Cluster) -> Range<Epoch> {
-    let epochs = TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 4;
-    cluster.wait_for_result(epochs.end).await;
-    cluster.check_latency(epochs.clone());
-    cluster.check_no_member_is_omitted();
-    epochs
+    assert_eq!(report.violations, [""; 0], "seed={seed}, link_rate={link_rate}");
 }
 
 #[test]
-fn links_that_need_over_an_epoch_for_the_uploads_leave_out_no_member() {
-    [27.0, 28.0].into_par_iter().for_each(|link_rate| {
-        check_slow_links(GroupSet::THREE, link_rate, async |it| _ = run_four_epochs(it).await);
-    });
-}
-
-/// In some runs, probes that wait behind the uploads demote a node, and its shards then fail an epoch.
-#[test]
-fn links_that_need_over_an_epoch_for_the_uploads_can_carry_every_second_epoch() {
-    let is_carried = |link_rate| {
-        let mut statuses = Vec::new();
-        check_slow_links(GroupSet::THREE, link_rate, async |cluster| {
-            run_four_epochs(cluster).await;
-            statuses.extend(cluster.list_results(&cluster.gateways[0]).iter().map(|it| it.status));
+fn links_that_need_over_an_epoch_for_the_uploads_carry_every_second_epoch() {
+    [26.0, 26.5, 27.0, 27.5, 28.0, 28.5].into_par_iter().for_each(|link_rate| {
+        check_slow_links(0, GroupSet::THREE, link_rate, async |cluster| {
+            let epochs = TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 4;
+            cluster.wait_for_result(epochs.end).await;
+            cluster.check_progress(epochs.clone(), 2);
+            cluster.check_latency(epochs);
         });
-        statuses.windows(2).all(|pair| pair.contains(&Status::Published))
-    };
-    assert!([26.0, 26.5, 27.0, 27.5, 28.0, 28.5].into_iter().any(is_carried));
+    });
 }
 
-/// In about one run of 30, the last member needs twice as long as most, and is left out.
-#[test]
-fn loss_of_a_primary_during_long_uploads_leaves_out_no_backlog() {
+fn check_losses_of_a_primary(seed: u64) {
     [2_000, 3_000, 4_000].into_par_iter().for_each(|offset_millis| {
-        check_slow_links(GroupSet::FOUR, 44.0, async |cluster| {
+        check_slow_links(seed, GroupSet::FOUR, 44.0, async |cluster| {
             cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
             let epoch = cluster.get_current_epoch();
             cluster.sleep_until_offset(offset_millis).await;
             cluster.nodes.b.iter().for_each(|node| node.kill_process());
             cluster.wait_for_result(epoch + 1).await;
             cluster.check_latency(epoch..epoch + 2);
-            for result in cluster.list_results(&cluster.gateways[0]) {
-                let count = result.contributors.len();
-                assert!(result.status == Status::Failed || count >= 10, "{count} of 12 members");
-            }
         });
     });
+}
+
+#[test]
+fn loss_of_a_primary_during_long_uploads_leaves_out_no_member() {
+    check_losses_of_a_primary(0);
+}
+
+#[test]
+#[ignore = "extended: 48 runs"]
+fn loss_of_a_primary_during_long_uploads_leaves_out_no_member_with_other_seeds() {
+    (1..=16).into_par_iter().for_each(check_losses_of_a_primary);
 }
 
 /// A leader's short restart changes no roster, so only a report of its missing shards gets them sent again.

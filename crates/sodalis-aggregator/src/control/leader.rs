@@ -16,6 +16,7 @@ use sodalis_protocol::{Epoch, Name};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::congestion::CongestionDetector;
 use super::ledger_sync::{adopt_stored_entries, publish_adopted_entries};
 use super::progress::{compute_stall_timeout, detect_delays, detect_stalls};
 use super::proposals::collect_signatures;
@@ -122,6 +123,7 @@ async fn propose_records(
     let mut body_fetches = BodyFetches::default();
     let mut stalls = StallDetector::default();
     let mut delay_detectors = Default::default();
+    let mut congestion = CongestionDetector::default();
     let mut next_renewal_time = Duration::ZERO;
     loop {
         let state = states.read_state();
@@ -134,6 +136,7 @@ async fn propose_records(
         let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
         let ended_intervals = context.liveness.list_ended_intervals();
         let uploading_members = context.uploads.get_members();
+        let copy_backlog_epochs = context.probes.list_copy_backlogs();
         let planner = Planner {
             group: context.group,
             consortium: &consortium,
@@ -143,6 +146,7 @@ async fn propose_records(
             leadership_millis: clock.compute_age(scaled_election_time).as_millis() as u64,
             arrivals: &arrivals,
             uploading_members: &uploading_members,
+            copy_backlog_epochs: &copy_backlog_epochs,
             catch_up_millis,
             overload_allowance_millis: context.get_group_overload_allowance().as_millis() as u64,
             queue: &EvaluationQueue::new(),
@@ -182,7 +186,9 @@ async fn propose_records(
             let (mut observations, now) =
                 (context.probes.list_observations(&status), elected_at.elapsed());
             detect_stalls(context, &state, &mut stalls, &mut observations, now);
-            detect_delays(context, &state, &mut delay_detectors, now);
+            let congestion_duration =
+                congestion.measure_congestion(!copy_backlog_epochs.is_empty(), &arrivals, now);
+            detect_delays(context, &state, &mut delay_detectors, congestion_duration, now);
             // Epochs that wait behind a stalled one, on idle nodes, are no overload.
             if stalls.compute_idle_duration(now) > compute_stall_timeout(context) / 2 {
                 queue.clear();

@@ -3,6 +3,7 @@
 mod administration;
 mod approvals;
 mod clock_polls;
+mod congestion;
 mod founding;
 mod group_probes;
 mod health;

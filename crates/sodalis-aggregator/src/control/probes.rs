@@ -92,6 +92,7 @@ async fn create_response(
         next_stored_epoch: context.ledger.get_next_saved_epoch(),
         speed: context.speed.history.borrow().clone(),
         overload_allowance: *context.speed.own_overload_allowance.borrow(),
+        copy_backlog_epochs: context.uploads.list_copy_backlogs(),
     };
     ProbeResponse { name: context.name.clone(), condition }
 }

@@ -55,10 +55,12 @@ pub fn detect_delays(
     context: &NodeContext,
     state: &GroupState,
     detectors: &mut BTreeMap<Epoch, DelayDetector>,
+    congestion_duration: Duration,
     now: Duration,
 ) {
     let view = context.liveness.get_view();
     detectors.retain(|&epoch, _| !context.are_shares_obsolete(state, epoch));
+    detectors.values_mut().for_each(|detector| detector.record_congestion(congestion_duration));
     for (&epoch, open) in state.get_open_epochs() {
         if open.manifest.is_none()
             || !view.must_report_delay(context.group, epoch)

@@ -59,7 +59,12 @@ impl Ingest {
         shards: Vec<Arc<CheckedShard>>,
     ) -> JoinHandle<Vec<CopyResult>> {
         let ingest = self.clone();
-        tokio::spawn(async move { join_all(shards.iter().map(|it| ingest.copy_shard(it))).await })
+        let registration =
+            shards.first().map(|shard| self.context.uploads.register_copy(shard.metadata.epoch));
+        tokio::spawn(async move {
+            let _registration = registration;
+            join_all(shards.iter().map(|it| ingest.copy_shard(it))).await
+        })
     }
 
     /// Sends no copy while the last holder has stayed live.

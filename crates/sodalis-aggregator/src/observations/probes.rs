@@ -1,6 +1,6 @@
 //! The result of the latest probe of each node in this group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub struct NodeCondition {
     pub speed: SpeedHistory,
     #[serde(default)]
     pub overload_allowance: Duration,
+    /// The epochs for which the node has a backlog of standby copies.
+    #[serde(default)]
+    pub copy_backlog_epochs: BTreeSet<Epoch>,
 }
 
 #[derive(Default)]
@@ -71,6 +74,13 @@ impl Probes {
             Some((name.clone(), observation.condition.as_ref()?.progress))
         };
         self.observations.lock().iter().filter_map(find_report).collect()
+    }
+
+    /// Returns the epochs for which a live node has a backlog of standby copies.
+    pub fn list_copy_backlogs(&self) -> BTreeSet<Epoch> {
+        let observations = self.observations.lock();
+        let live = observations.values().filter(|it| it.is_live == Some(true));
+        live.flat_map(|it| &it.condition).flat_map(|it| &it.copy_backlog_epochs).copied().collect()
     }
 
     /// Returns whether so many voters failed their last probe that the rest are no majority.

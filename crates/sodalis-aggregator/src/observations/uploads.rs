@@ -1,24 +1,52 @@
-//! The members whose uploads this node has seen start. A leader waits longer while most are incomplete.
+//! The uploads that this node has seen start, and their standby copies. A leader waits longer while most
+//! uploads are incomplete, or while they wait for the group's own copies.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use sodalis_net::timeouts::TOLERATED_STALL;
+use sodalis_protocol::Epoch;
 use sodalis_protocol::epoch::{GroupState, UploadingMembers};
 use sodalis_protocol::submission::SubmissionHeader;
+use tokio::time::Instant;
 
 #[derive(Default)]
-pub struct UploadLog(Mutex<Arc<UploadingMembers>>);
+pub struct UploadLog {
+    members: Mutex<Arc<UploadingMembers>>,
+    /// Since when each epoch has had a standby copy in progress. Each such copy holds a reference.
+    copy_start_times: Mutex<BTreeMap<Epoch, Weak<Instant>>>,
+}
 
 impl UploadLog {
     /// Also forgets the epochs that `state` has sealed.
     pub fn record_header(&self, header: &SubmissionHeader, state: &GroupState) {
-        let mut members = self.0.lock();
+        let mut members = self.members.lock();
         let members = Arc::make_mut(&mut members);
         members.entry(header.epoch).or_default().insert(header.member.clone());
         members.retain(|&epoch, _| !state.is_sealed(epoch));
     }
 
     pub fn get_members(&self) -> Arc<UploadingMembers> {
-        self.0.lock().clone()
+        self.members.lock().clone()
+    }
+
+    /// The copy counts as in progress until the result is dropped.
+    pub fn register_copy(&self, epoch: Epoch) -> Arc<Instant> {
+        let mut start_times = self.copy_start_times.lock();
+        start_times.retain(|_, time| time.strong_count() > 0);
+        let known_time = start_times.entry(epoch).or_default();
+        let start_time = known_time.upgrade().unwrap_or_else(|| Arc::new(Instant::now()));
+        *known_time = Arc::downgrade(&start_time);
+        start_time
+    }
+
+    /// Returns the epochs that have had a copy in progress for over `TOLERATED_STALL`. A link with enough
+    /// capacity copies the shards of one member sooner.
+    pub fn list_copy_backlogs(&self) -> BTreeSet<Epoch> {
+        let is_backlog =
+            |time: &Weak<Instant>| time.upgrade().is_some_and(|it| it.elapsed() > TOLERATED_STALL);
+        let start_times = self.copy_start_times.lock();
+        start_times.iter().filter(|(_, time)| is_backlog(time)).map(|(&epoch, _)| epoch).collect()
     }
 }

@@ -51,8 +51,7 @@ impl IoThreads {
         let _shutdown = shutdown.clone().drop_guard();
         let start_thread = |name: &str| {
             let mut builder = Builder::new_current_thread();
-            // Longer than an epoch, so that each epoch reuses the blocking threads of the last one.
-            builder.thread_keep_alive(crate::timeouts::LINK_IDLE_TIMEOUT);
+            builder.thread_keep_alive(crate::timeouts::BLOCKING_THREAD_IDLE_TIMEOUT);
             let runtime = builder.enable_all().build()?;
             let (handle, shutdown) = (runtime.handle().clone(), shutdown.clone());
             let thread = std::thread::Builder::new().name(name.to_owned());
@@ -114,5 +113,39 @@ impl IoThreads {
                 .or_insert_with(|| create_budget().into())
                 .clone(),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::OnceCell;
+    use std::sync::Barrier;
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use sodalis_base::GroupId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocking_threads_of_a_burst_exit_although_jobs_continue() {
+        const BURST_JOB_COUNT: usize = 32;
+        thread_local!(static THREAD_TOKEN: OnceCell<Arc<Barrier>> = const { OnceCell::new() });
+        let threads = IoThreads::new(Party::Group(GroupId::A));
+        threads.start_bulk_threads(1).unwrap();
+        let (runtime, barrier) =
+            (threads.select_runtime(Workload::Bulk), Arc::new(Barrier::new(BURST_JOB_COUNT)));
+        let start_job = |barrier: Arc<Barrier>| {
+            runtime.spawn_blocking(|| THREAD_TOKEN.with(|it| _ = it.get_or_init(|| barrier).wait()))
+        };
+        join_all((0..BURST_JOB_COUNT).map(|_| start_job(barrier.clone()))).await;
+        for _ in 0..120 {
+            if Arc::strong_count(&barrier) <= BURST_JOB_COUNT / 4 {
+                return;
+            }
+            runtime.spawn_blocking(|| ()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+        panic!("{} blocking threads are still running", Arc::strong_count(&barrier) - 1);
     }
 }

@@ -71,6 +71,13 @@ impl DelayDetector {
         self.overload_allowance = self.overload_allowance.max(allowance);
     }
 
+    /// Postpones the report by `duration`, in which the uploads of a later epoch have filled the group's
+    /// links. Further triples would send the shares over those links again.
+    pub fn record_congestion(&mut self, duration: Duration) {
+        self.start_time += duration;
+        self.endorsement_time = self.endorsement_time.map(|time| time + duration);
+    }
+
     /// Adds the nodes' current `reports`, and returns the cause of a delay if there is one.
     ///
     /// The busiest node stands for the group. The others also wait in a healthy evaluation, because

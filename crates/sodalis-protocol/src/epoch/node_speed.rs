@@ -196,8 +196,11 @@ impl Roster {
             compute_limits(speeds.iter().filter_map(|speed| speed.find_latest()), 0);
         let find_round_limits = |round: Round| {
             let measurements = speeds.iter().filter_map(move |speed| speed.find_measurement(round));
-            (2 * measurements.clone().count() > speeds.len())
-                .then(|| compute_limits(measurements, speeds.len()))
+            let limits = compute_limits(measurements.clone(), speeds.len());
+            (2 * measurements.clone().count() > speeds.len()).then(|| match round.kind {
+                RoundKind::DuringEpoch => raise_congested_limits(limits, measurements),
+                _ => limits,
+            })
         };
         let count_unreported_nodes = |round: Round| {
             let is_unreported = |node: &&NodeObservation| {
@@ -321,6 +324,31 @@ fn compute_limits(
         let median = find_median(list_durations(resource)).unwrap_or_default();
         median.saturating_mul(DEMOTION_RATIO).max(acceptable.saturating_mul(contention))
     }))
+}
+
+/// Raises both link limits if over two thirds of `measurements` exceed an acceptable link duration.
+///
+/// A full link's queue lengthens either probe, depending on when it forms. A comparison of one probe with
+/// its own median would demote a healthy node, and add its shards to the other full links.
+fn raise_congested_limits(
+    mut limits: Measurement,
+    measurements: impl Iterator<Item = Measurement>,
+) -> Measurement {
+    const LINK_RESOURCES: [Resource; 2] = [Resource::LinkDelay, Resource::LinkRate];
+    let compute_ratio = |own: Measurement| {
+        let [delay, rate] =
+            LINK_RESOURCES.map(|it| own[it].div_duration_f64(it.get_acceptable_duration()));
+        delay.max(rate)
+    };
+    let mut ratios = Vec::from_iter(measurements.map(compute_ratio));
+    ratios.sort_by(f64::total_cmp);
+    if let Some(&ratio) = ratios.get(ratios.len().saturating_sub(1) / 3).filter(|&&it| it > 1.0) {
+        for resource in LINK_RESOURCES {
+            let usual_duration = resource.get_acceptable_duration().mul_f64(ratio);
+            limits[resource] = limits[resource].max(usual_duration.saturating_mul(DEMOTION_RATIO));
+        }
+    }
+    limits
 }
 
 fn compute_contention_factor(cpu_duration: Duration) -> f64 {

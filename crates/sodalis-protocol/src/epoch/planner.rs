@@ -1,6 +1,6 @@
 //! Decides which records a group's leader proposes next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{
@@ -29,6 +29,8 @@ pub struct Planner<'a> {
     /// The [`Plan::arrivals`] of this leader's last plan.
     pub arrivals: &'a ArrivalsByEpoch,
     pub uploading_members: &'a UploadingMembers,
+    /// The epochs for which a node of this group has a backlog of standby copies.
+    pub copy_backlog_epochs: &'a BTreeSet<Epoch>,
     /// By how much a gateway's timeouts for this group are longer, because most of its voters lack CPU time.
     pub overload_allowance_millis: u64,
     /// The [`Plan::catch_up_millis`] of this leader's last plan.

@@ -187,7 +187,9 @@ impl Planner<'_> {
             sealed.chunk_by(PartialEq::eq).filter(|it| it.len() >= quorum).map(|it| it[0]);
         let vouched = Manifest::from_contributions(epoch, configuration_hash, vouched);
         let known = self.arrivals.get(&epoch).copied();
-        let known = known.unwrap_or_else(|| Arrivals::new(open.participation.uploaded.len()));
+        let has_new_leader = self.leadership_millis < self.get_millis_since_close(epoch);
+        let known = known
+            .unwrap_or_else(|| Arrivals::new(open.participation.uploaded.len(), has_new_leader));
         let arrivals = arrivals.entry(epoch).or_insert(known);
         self.is_seal_due(epoch, open, &vouched, arrivals).then_some(Record::Seal(vouched))
     }
@@ -278,6 +280,7 @@ impl Planner<'_> {
             .list_recent_participations(epoch.get_previous().unwrap_or_default(), configuration);
         let is_expected = |name: &Name| {
             self.state.is_expected(epoch, name)
+                || self.is_uploading(epoch, name)
                 || recent.iter().any(|it| it.was_active(name))
                 || follows_outage && !has_complete_epoch
         };
@@ -294,10 +297,16 @@ impl Planner<'_> {
         };
         let has_backlog = missing.clone().nth(tolerated_count).is_some();
         let nodes = self.state.get_roster(self.group).nodes.iter();
+        let all_nodes = (configuration.get_groups().into_iter())
+            .flat_map(|group| &self.state.get_roster(group).nodes);
         let counts = ArrivalCounts {
             certificate_count: open.participation.uploaded.len(),
             demoted_node_count: nodes.filter(|node| node.slow_resource.is_some()).count(),
             has_backlog,
+            unusable_node_count: all_nodes.filter(|node| !node.is_usable()).count(),
+            silent_groups: self.silent_groups,
+            has_copy_backlog: self.copy_backlog_epochs.contains(&epoch),
+            follows_outage,
         };
         arrivals.observe_counts(counts, elapsed_ms);
 
@@ -312,24 +321,29 @@ impl Planner<'_> {
         // A logical clock does not advance while the group waits.
         let can_extend = timing.clock == ClockKind::System && !self.has_all_other_seals(epoch);
         let is_majority_delayed = self.is_majority_delayed(epoch, &awaited, certified.len());
-        if is_majority_delayed {
-            arrivals.majority_millis = elapsed_ms;
-        }
+        arrivals.observe_majority(is_majority_delayed, elapsed_ms);
         // The last uploads can end together, after a pause that grows with the load. A member that misses
-        // the end of that wait does not count in the next epoch.
-        let reference = recent.iter().rfind(|it| it.uploaded.len() > certified.len() / 2);
-        let was_counted = |name: &&Name| reference.is_none_or(|it| it.uploaded.contains(name));
+        // the end of that wait does not count in the next epoch. One that a failed epoch lacks still does.
+        let has_reference = recent.iter().any(|it| it.uploaded.len() > certified.len() / 2);
+        let was_counted =
+            |name: &&Name| !has_reference || recent.iter().any(|it| it.uploaded.contains(*name));
         let running_count = match elapsed_ms < arrivals.get_load_deadline_millis() {
             true => self.count_uploads(epoch, awaited.iter().copied().filter(was_counted)),
             false => 0,
         };
-        let has_loaded_backlog =
-            is_loaded && running_count > get_tolerated_count(configuration.members.len());
+        let has_loaded_backlog = is_loaded
+            && (arrivals.has_failover || counts.has_copy_backlog)
+            && running_count > get_tolerated_count(configuration.members.len());
         arrivals.is_overloaded =
             is_overdue && can_extend && (is_majority_delayed || has_loaded_backlog);
 
+        // A failover repeats the uploads of some members, so the others' rate does not apply to them.
+        // Even then, one member alone leaves the evaluation half of the remaining time.
+        let is_on_schedule = (arrivals.has_failover || self.keeps_majority_rate(epoch, arrivals))
+            && (arrivals.has_failover && awaited.len() > 1
+                || elapsed_ms < arrivals.get_pause_limit_millis(timing.vote_deadline_ms));
         // Without a load, one member alone cannot prolong the wait.
-        let expects_arrival = running_count > usize::from(!is_loaded)
+        let expects_arrival = running_count > usize::from(!is_loaded) && is_on_schedule
             || self.expects_arrival(epoch, open, &awaited, arrivals);
 
         // The previous seal decides who is expected. A fenced group makes none.
@@ -344,8 +358,9 @@ impl Planner<'_> {
             return false;
         }
         if is_overdue {
-            let is_arriving =
-                elapsed_ms < MAX_BACKLOG_FACTOR * arrivals.backlog_end_millis && expects_arrival;
+            let is_arriving = elapsed_ms < MAX_BACKLOG_FACTOR * arrivals.backlog_end_millis
+                && expects_arrival
+                && is_on_schedule;
             return !(arrivals.is_overloaded || can_extend && is_arriving);
         }
         if has_backlog || is_interrupted && !awaited.is_empty() {
@@ -379,10 +394,13 @@ impl Planner<'_> {
             + ALLOWANCE_FACTOR * self.overload_allowance_millis
     }
 
+    fn is_uploading(&self, epoch: Epoch, member: &Name) -> bool {
+        self.uploading_members.get(&epoch).is_some_and(|members| members.contains(member))
+    }
+
     /// Returns how many of `members` are known to have started their uploads.
     fn count_uploads<'n>(&self, epoch: Epoch, members: impl Iterator<Item = &'n Name>) -> usize {
-        let uploading = self.uploading_members.get(&epoch);
-        members.filter(|&name| uploading.is_some_and(|it| it.contains(name))).count()
+        members.filter(|name| self.is_uploading(epoch, name)).count()
     }
 
     /// Returns whether the uploads of most running members are incomplete, which no fault of one member or
@@ -399,6 +417,21 @@ impl Planner<'_> {
         delayed_count > certified_count.max(get_tolerated_count(member_count))
     }
 
+    /// Returns the longest pause between two certificates of a backlog.
+    fn compute_arrival_gap_millis(&self, epoch: Epoch, arrivals: &Arrivals) -> u64 {
+        let timing = self.consortium.get_configuration(epoch).timing;
+        timing.seal_deadline_ms.max(arrivals.majority_millis) / ARRIVAL_GAP_DIVISOR
+            + ALLOWANCE_FACTOR * self.overload_allowance_millis
+    }
+
+    /// Returns whether the certificates lag at most one pause behind the rate of the majority, so that the
+    /// pauses of a minority do not add up.
+    fn keeps_majority_rate(&self, epoch: Epoch, arrivals: &Arrivals) -> bool {
+        let gap_ms = self.compute_arrival_gap_millis(epoch, arrivals);
+        self.get_millis_since_close(epoch)
+            < arrivals.predict_arrival_millis() + gap_ms.max(CERTIFICATE_TIMEOUT_MILLIS)
+    }
+
     /// Returns whether the certificate of one of `awaited` may be next in a backlog that is still shrinking.
     /// Overloaded links and slow nodes are no fault of the last members.
     fn expects_arrival(
@@ -408,11 +441,9 @@ impl Planner<'_> {
         awaited: &[&Name],
         arrivals: &Arrivals,
     ) -> bool {
-        let timing = self.consortium.get_configuration(epoch).timing;
         let elapsed_ms = self.get_millis_since_close(epoch);
-        let Arrivals { last_event_millis, backlog_end_millis, majority_millis, .. } = *arrivals;
-        let gap_ms = timing.seal_deadline_ms.max(majority_millis) / ARRIVAL_GAP_DIVISOR
-            + ALLOWANCE_FACTOR * self.overload_allowance_millis;
+        let Arrivals { last_event_millis, backlog_end_millis, .. } = *arrivals;
+        let gap_ms = self.compute_arrival_gap_millis(epoch, arrivals);
         let is_arriving = last_event_millis.is_some_and(|millis| elapsed_ms < millis + gap_ms)
             && elapsed_ms < MAX_BACKLOG_FACTOR * backlog_end_millis;
         let deadline_ms = self.get_seal_deadline_millis(epoch);

@@ -24,16 +24,16 @@ use crate::group::{
 };
 use crate::restarts::restart_with_empty_log;
 
-fn get_operator_key(group: GroupId) -> SigningKey {
+pub fn get_operator_key(group: GroupId) -> SigningKey {
     TestConsortium::get_first_key(&Party::Group(group))
 }
 
-fn create_failures(consortium: &Consortium, resume_epoch: Epoch) -> Checkpoint {
+pub fn create_failures(consortium: &Consortium, resume_epoch: Epoch) -> Checkpoint {
     Checkpoint { resume_epoch, ..Checkpoint::new(consortium.get_genesis()) }
 }
 
 /// Returns the entries of `checkpoint` with the signatures of `keys`, if they form a valid ledger.
-fn sign_entries(
+pub fn sign_entries(
     checkpoint: &Checkpoint,
     keys: &[SigningKey],
     consortium: &Consortium,
@@ -47,7 +47,7 @@ fn sign_entries(
 }
 
 /// Returns a version that hands group c to a successor, who has signed it with groups a and b.
-fn create_handover(consortium: &Consortium) -> Arc<Proposal> {
+pub fn create_handover(consortium: &Consortium) -> Arc<Proposal> {
     let mut configuration = consortium.get_latest().create_successor(FIRST);
     let successor_key = SigningKey::generate_random();
     configuration.replaced_group = Some(C);

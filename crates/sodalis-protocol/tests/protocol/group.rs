@@ -1,5 +1,6 @@
 //! A group's state and leader, without a network.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,6 +36,7 @@ pub fn create_default_planner<'a>(
         leadership_millis: 0,
         arrivals: const { &ArrivalsByEpoch::new() },
         uploading_members: const { &UploadingMembers::new() },
+        copy_backlog_epochs: const { &BTreeSet::new() },
         catch_up_millis: 0,
         overload_allowance_millis: 0,
         queue: const { &EvaluationQueue::new() },

@@ -242,3 +242,18 @@ fn marginal_result_from_a_late_epoch_waits_for_the_last_report() {
         assert_eq!(leader.list_demoted_indexes(), expected);
     }
 }
+
+/// The queue of a full link lengthens the round trips of some nodes, and the transfers of others.
+#[test]
+fn congestion_of_most_links_during_an_epoch_demotes_only_a_far_slower_node() {
+    use Resource::{LinkDelay, LinkRate};
+    for (slowdowns, expected) in [
+        ([(0, LinkRate, 5.5), (1, LinkRate, 5.5), (2, LinkDelay, 25.0)], &[][..]),
+        ([(0, LinkDelay, 40.0), (1, LinkDelay, 40.0), (2, LinkRate, 6.5)], &[]),
+        ([(0, LinkRate, 5.5), (1, LinkRate, 5.5), (2, LinkDelay, 300.0)], &[2]),
+    ] {
+        let mut leader = Leader::new(3);
+        leader.run_round(RoundKind::DuringEpoch, 0..3, &slowdowns);
+        assert_eq!(leader.list_demoted_indexes(), expected, "{slowdowns:?}");
+    }
+}

@@ -1,5 +1,7 @@
 //! How the certificates that are still arriving extend a group's wait for submissions.
 
+use std::collections::BTreeSet;
+
 use sodalis_protocol::epoch::{ArrivalsByEpoch, Planner, Record, Resource, UploadingMembers};
 use sodalis_protocol::testing::{TestConsortium, create_roster};
 use sodalis_protocol::{Epoch, GroupId, GroupSet};
@@ -19,6 +21,9 @@ enum Event {
     Headers(usize),
     Demotion,
     Election,
+    /// Starts or ends a backlog of standby copies.
+    CopyBacklog(bool),
+    SilentGroup,
 }
 
 /// Returns `count` certificates of `FIRST` from `first_index` on, `interval_ms` apart from `start_ms` on.
@@ -51,6 +56,7 @@ fn run_with_allowance(
     }
     let mut arrivals = ArrivalsByEpoch::new();
     let mut uploading_members = UploadingMembers::new();
+    let (mut copy_backlog_epochs, mut silent_groups) = (BTreeSet::new(), GroupSet::default());
     for offset_ms in (0..20_000).step_by(10) {
         for &(_, event) in events.iter().filter(|(millis, _)| *millis == offset_ms) {
             match event {
@@ -70,6 +76,10 @@ fn run_with_allowance(
                     group.state.apply_record(Record::SetRoster { group: group.id, roster });
                 }
                 Event::Election => arrivals.clear(),
+                Event::CopyBacklog(has_backlog) => {
+                    copy_backlog_epochs = BTreeSet::from_iter(has_backlog.then_some(FIRST));
+                }
+                Event::SilentGroup => silent_groups = silent_groups.with(GroupId::B),
             }
         }
         let unix_millis = group.consortium.get_close_millis(FIRST) + offset_ms;
@@ -77,6 +87,8 @@ fn run_with_allowance(
         let plan = Planner {
             arrivals: &arrivals,
             uploading_members: &uploading_members,
+            copy_backlog_epochs: &copy_backlog_epochs,
+            silent_groups,
             overload_allowance_millis,
             ..planner
         }
@@ -158,22 +170,75 @@ fn uploads_that_all_end_after_the_maximum_deadline_are_awaited() {
     assert_eq!(run_until_seal(GroupSet::FOUR, &events), (13_000, MEMBER_COUNT));
 }
 
+/// All members start their uploads, and all but `late_count` end them at `majority_ms`. The others follow
+/// from `start_ms` on, `interval_ms` apart.
+fn list_late_uploads(
+    majority_ms: u64,
+    late_count: usize,
+    start_ms: u64,
+    interval_ms: u64,
+) -> Vec<(u64, Event)> {
+    let bulk = list_certificates(0, MEMBER_COUNT - late_count, majority_ms, 0);
+    let tail = list_certificates(MEMBER_COUNT - late_count, late_count, start_ms, interval_ms);
+    [vec![(300, Event::Headers(0))], bulk, tail].concat()
+}
+
 #[test]
-fn last_uploads_are_awaited_as_long_again_as_most_have_taken() {
-    for (late_count, end_ms, expected) in [
-        (2, 11_000, (11_000, MEMBER_COUNT)),
-        (2, 19_000, (12_000, MEMBER_COUNT - 2)),
-        (1, 11_000, (11_000, MEMBER_COUNT)),
-        (1, 19_000, (12_000, MEMBER_COUNT - 1)),
-    ] {
-        let bulk = list_certificates(0, MEMBER_COUNT - late_count, 6_010, 0);
-        let tail = list_certificates(MEMBER_COUNT - late_count, late_count, end_ms, 0);
-        let events = [vec![(300, Event::Headers(0))], bulk, tail].concat();
-        let (offset_ms, member_count) = run_until_seal(GroupSet::FOUR, &events);
+fn last_uploads_are_awaited_as_long_again_as_most_have_taken_only_after_a_failover() {
+    for late_count in [1, 2] {
+        for (has_failover, end_ms, expected) in [
+            (true, 11_000, (11_000, MEMBER_COUNT)),
+            (true, 19_000, (12_000, MEMBER_COUNT - late_count)),
+            (false, 8_000, (8_000, MEMBER_COUNT)),
+            (false, 11_000, (8_060, MEMBER_COUNT - late_count)),
+        ] {
+            let mut events = list_late_uploads(6_010, late_count, end_ms, 0);
+            events.extend(has_failover.then_some((2_000, Event::SilentGroup)));
+            let (offset_ms, member_count) = run_until_seal(GroupSet::FOUR, &events);
+            assert!(
+                offset_ms.abs_diff(expected.0) <= 10 && member_count == expected.1,
+                "late_count={late_count}: sealed {member_count} members at {offset_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn last_uploads_are_awaited_while_the_group_has_a_copy_backlog() {
+    for late_count in [1, 30] {
+        let mut events = list_late_uploads(6_000, late_count, 17_000, 0);
+        events.extend([(5_000, Event::CopyBacklog(true)), (16_500, Event::CopyBacklog(false))]);
+        assert_eq!(run_until_seal(GroupSet::FOUR, &events), (17_000, MEMBER_COUNT));
+    }
+}
+
+#[test]
+fn one_member_leaves_the_evaluation_half_of_the_time_that_the_others_have_left() {
+    for majority_ms in (3_000..19_000).step_by(1_000) {
+        let mut events = list_late_uploads(majority_ms, 1, 30_000, 0);
+        let (offset_ms, _) = run_until_seal(GroupSet::FOUR, &events);
+        let limit_ms =
+            (majority_ms + 2_200.max(majority_ms * 26 / 100)).min(10_000 + majority_ms / 2);
+        assert!(offset_ms <= limit_ms, "majority_ms={majority_ms}: sealed at {offset_ms} ms");
+        events.push((2_000, Event::SilentGroup));
+        let (offset_ms, _) = run_until_seal(GroupSet::FOUR, &events);
         assert!(
-            offset_ms.abs_diff(expected.0) <= 10 && member_count == expected.1,
-            "late_count={late_count}: sealed {member_count} members at {offset_ms} ms"
+            offset_ms <= 10_000 + majority_ms / 2,
+            "after a failover: sealed at {offset_ms} ms"
         );
+    }
+}
+
+/// Each of them delivers just before a pause would end the wait.
+#[test]
+fn pauses_of_a_minority_do_not_add_up() {
+    for (majority_ms, interval_ms) in [(500, 700), (5_000, 1_200), (8_000, 1_900)] {
+        for late_count in [12, 40] {
+            let events =
+                list_late_uploads(majority_ms, late_count, majority_ms + interval_ms, interval_ms);
+            let (offset_ms, _) = run_until_seal(GroupSet::FOUR, &events);
+            assert!(offset_ms <= 10_500, "majority_ms={majority_ms}: sealed at {offset_ms} ms");
+        }
     }
 }
 
@@ -181,7 +246,7 @@ fn last_uploads_are_awaited_as_long_again_as_most_have_taken() {
 #[test]
 fn minority_of_the_members_cannot_hold_a_seal_until_the_epoch_fails() {
     let count = MEMBER_COUNT / 2 + 1;
-    for (allowance_ms, expected_ms) in [(0, 11_990), (1_600, 13_940)] {
+    for (allowance_ms, expected_ms) in [(0, 10_000), (1_600, 10_000)] {
         let mut events = list_certificates(0, count, 500, 0);
         events.extend([(300, Event::Headers(0)), (9_990, Event::Certificate(FIRST, count))]);
         events.extend((0..MEMBER_COUNT).map(|index| (400, Event::Acceptance(index))));

@@ -282,3 +282,16 @@ fn manifest_is_the_union_of_the_seals_with_the_lowest_id_of_each_member() {
         assert_eq!(manifest.gaps, [(get_name(19), Gap::Epoch)].into());
     }
 }
+
+/// The previous seal lacked those members, and their announcements have not reached the group.
+#[test]
+fn epoch_is_not_withheld_while_unannounced_members_are_uploading() {
+    let mut group = Group::with_first_seal(0..1);
+    group.certify_members(SECOND, 0..1);
+    let members = (0..MEMBER_COUNT).map(TestConsortium::get_member_name);
+    let planner = Planner {
+        uploading_members: &[(SECOND, members.collect())].into(),
+        ..group.create_planner(group.consortium.get_close_millis(SECOND) + 8_000, 60_000)
+    };
+    assert!(!planner.create_plan().records.iter().any(|it| matches!(it, Record::Seal(_))));
+}

@@ -251,20 +251,11 @@ pub fn check_completeness(history: &History, epochs: Range<Epoch>) -> Result<(),
             return Err(format!("epoch {epoch} failed: {:?}", entry.get_failure_reason()));
         };
         check_healthy_members(history, manifest)?;
-        for member in history.list_working_members() {
-            let is_disrupted = history.disrupted_members.contains(&(epoch, member.clone()));
-            // Every gateway starts during the first epoch.
-            let may_be_partial = is_disrupted || epoch == TestConsortium::FIRST_EPOCH;
-            ensure!(
-                may_be_partial || manifest.gaps.get(member) != Some(&Gap::Epoch),
-                "epoch {epoch} marks {member} as partial"
-            );
-        }
     }
     Ok(())
 }
 
-/// Each epoch fails, or has every healthy member.
+/// Each epoch fails, or has every healthy member as a full contributor.
 pub fn check_no_omission(history: &History) -> Result<(), String> {
     let results = history.list_distinct_results().into_iter();
     let mut manifests = results.filter_map(|delivery| delivery.entry.outcome.get_manifest());
@@ -278,6 +269,12 @@ fn check_healthy_members(history: &History, manifest: &Manifest) -> Result<(), S
         ensure!(
             is_disrupted || manifest.contributors.contains_key(member),
             "epoch {epoch} leaves out {member}"
+        );
+        // Every gateway starts during the first epoch.
+        let may_be_partial = is_disrupted || epoch == TestConsortium::FIRST_EPOCH;
+        ensure!(
+            may_be_partial || manifest.gaps.get(member) != Some(&Gap::Epoch),
+            "epoch {epoch} marks {member} as partial"
         );
     }
     Ok(())

@@ -1,18 +1,16 @@
 //! `sodalis aggregator`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use sodalis_aggregator::{NodeConfig, run_node};
 use sodalis_host::{get_compute_thread_count, start_compute_threads};
+use sodalis_net::timeouts::BLOCKING_THREAD_IDLE_TIMEOUT;
 use tokio::runtime::Builder;
 
 /// Raft and the transport then get three times the compute threads' share of a busy core.
 const COMPUTE_NICENESS: u8 = 5;
 const COMPUTE_THREADS_PER_IO_THREAD: usize = 8;
-/// Longer than an epoch, so that each epoch reuses the threads of the previous one.
-const DISK_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,6 +31,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         builder = Builder::new_multi_thread();
         builder.worker_threads(thread_count);
     }
-    let runtime = builder.thread_keep_alive(DISK_THREAD_KEEP_ALIVE).enable_all().build()?;
+    let runtime = builder.thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT).enable_all().build()?;
     runtime.block_on(run_node(config, crate::allocator::prefault_heap))
 }

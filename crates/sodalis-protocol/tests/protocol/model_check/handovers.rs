@@ -4,16 +4,18 @@
 use std::sync::Arc;
 
 use sodalis_base::trust::TrustSource;
-use sodalis_protocol::GroupId::{B, D};
+use sodalis_protocol::GroupId::{A, B, D};
 use sodalis_protocol::config::Tenure;
 use sodalis_protocol::epoch::{GroupState, Planner, Record, StatementStore, ViewTimers};
 use sodalis_protocol::ledger::{ChainHead, Outcome, UnsignedEntry};
+use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::restart::FenceRecord;
 use sodalis_protocol::testing::TestConsortium;
 use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, GroupSet, Keyring, Party};
 
 use super::group::HonestGroup;
 use super::liveness::{END_OFFSET_MILLIS, ROUND_MILLIS};
+use crate::checkpoints::{create_failures, create_handover, get_operator_key, sign_entries};
 use crate::group::{FIRST, create_default_planner};
 
 #[derive(Clone, Copy, Debug)]
@@ -176,4 +178,26 @@ fn revocation_by_the_clock_alone_is_caught() {
         assert!(stalls.iter().any(|it| it.leaving_group == leaving_group), "{stalls:#?}");
     }
     assert!(stalls.iter().all(|it| it.delay_millis > 0), "{stalls:#?}");
+}
+
+/// A restored group signs nothing for the epochs before its restore, and the lost operator's key is gone.
+#[test]
+fn restore_at_any_epoch_of_a_pending_handover_leaves_the_signers_of_a_checkpoint() {
+    let (first_history, keys) = (TestConsortium::new(5).consortium, [A, B].map(get_operator_key));
+    let proposal = Some(create_handover(&first_history));
+    for epoch_count in 1..=first_history.get_latest().timing.get_window_length() {
+        let failures = create_failures(&first_history, FIRST + epoch_count);
+        let handover = Checkpoint { proposal: proposal.clone(), ..failures };
+        let mut history = Consortium::clone(&first_history);
+        let entries = sign_entries(&handover, &keys, &history).unwrap();
+        entries.iter().for_each(|entry| history.apply_entry(entry).unwrap());
+        let (resume_epoch, mut head) =
+            (history.get_latest().first_epoch, entries.last().unwrap().get_head());
+        assert!(head.next_epoch < resume_epoch, "epoch_count={epoch_count}");
+        while head.next_epoch < resume_epoch {
+            let checkpoint = Checkpoint { resume_epoch, ..Checkpoint::new(head) };
+            let entries = sign_entries(&checkpoint, &keys, &history);
+            head = entries.expect("the ledger stalls")[0].get_head();
+        }
+    }
 }

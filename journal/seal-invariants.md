@@ -1,0 +1,47 @@
+# The invariants of the seal
+
+## Problem
+
+Each earlier change of the seal fixed one of these invariants and broke another:
+
+1. No result lacks a healthy member after an outage or a general overload.
+2. A minority of slow members fails no epoch.
+3. Every epoch has an entry within 30 s.
+
+The third holds whatever the seal does, because a group endorses an abort 20 s after the close. The first two conflict whenever a member is missing, so the group must find out whose fault that is.
+
+## What shows the groups' fault
+
+| Evidence | Why no minority of the members can produce it | The group |
+| --- | --- | --- |
+| An outage of two groups | It concerns only the groups' reports. | Waits until a quorum has worked for 10 s, and then as after a failover |
+| Most started uploads are incomplete | It needs the majority. | Waits, and after 10 s aborts the next epoch |
+| A node has had standby copies in progress for over 250 ms | A link with enough capacity copies one member's shards sooner. | Counts that as an arrival |
+| A *failover*: a node, the leader or a group was lost since the close | Only the groups' probes count. | Waits as long again as most uploads took |
+
+Without any of these, the nodes have no work that the last members could be waiting for. If they had been the bottleneck, they would complete the remaining uploads at least at the mean rate so far.
+So the group waits until the next certificate is due at that rate, plus 2 s or a quarter of the majority's time. That pause takes at most half of the time until the endorsement deadline.
+
+## What no rule achieves
+
+- **Any wait fails some epoch.** If the others' uploads and the evaluation take 19.9 s, a wait of 0.2 s for one member fails the epoch, and no wait leaves out a healthy member that is 0.2 s behind.
+  Both runs look the same until the seal. The rule leaves the evaluation half of the remaining time.
+- **A minority that keeps the majority's rate is a queue.** Nodes that complete one upload in each 100 ms look the same as members that deliver one in each 100 ms. The first invariant demands the wait.
+  So `k` of `n` members can lengthen the others' time by the factor `n / (n - k)`, which is under 2.
+- **A failover beside slow members.** They look like members whose uploads are being repeated, and get the longer wait. One alone still leaves the evaluation half of the remaining time.
+  Several can fail that epoch and the next. That takes a fault of the groups, a load, and members that were in the last result.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| Move the endorsement deadline by the time of the wait | The failure's agreement needs the last 10 s on starved nodes, and the shares' lifetime follows that deadline. Not built. |
+| Reserve twice the last evaluation's time | A new leader has no measurement, and an evaluation beside the next uploads takes 4 to 9 s instead of 0.8 s. Not built. |
+| The majority's rate alone | Built. At 70 Mbit/s, one of 8 seeds sealed 21 of 30 members: their shards had arrived, but the standby copies end in bursts that are 3 s apart. |
+| No longer wait after the 10 s that follow an outage | Built. With member links of 12 Mbit/s, 2 of 48 outages left out up to four members, whose repeated uploads shared their links with the next epoch's. |
+| A copy backlog only as a reason for the longer wait | Built. One of 15 losses of a primary left out one member, by 0.2 s. |
+
+## Tests
+
+`seal_invariants.rs` in `sodalis-simulation` checks all three invariants. Its grid has both numbers of groups, loads on the members' and on the nodes' links, slow evaluations, up to five slow members of 12, and outages.
+`seal_arrivals.rs` in `sodalis-protocol` has the exact times.
