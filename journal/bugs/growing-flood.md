@@ -11,3 +11,4 @@
   40 minutes, like servers whose traffic before the rise was too light to be sampled. The returning ones are within the factor of 4. A sender's other records, such as data beside SYN-ACKs, would tell some apart, but [that leaks them](new-server.md). Each has a test in `known_issues.rs`.
 - **Cost:** 2 bytes for each peer in version 3 of the saved window. New heavy senders that join a steep daily rise are listed once they send a quarter of the threshold, as in 0.2.0: they leave the records of a growing botnet.
 - **Test:** `flood_that_grows_by_50_packets_a_second_each_second_is_listed` and `baseline_rises_by_at_most_a_quarter_of_the_threshold_in_300_seconds` in `missed_floods.rs`, and `rise_of_light_or_later_senders_lists_none_of_them` in `ordinary_senders.rs`, in `sodalis-detect/tests/detection`.
+- **A slower second baseline for regions** cannot help. `spoofed_flood_of_a_region_that_grows_slowly_gets_an_alert` and `daily_rise_of_a_large_region_gets_no_alert` draw their records from one generator with the same growth. They differ only in a constant 10,000 packets a second.

@@ -32,6 +32,8 @@ use crate::settings::{Rules, Structure};
 const SLOT_BYTES: usize = 5;
 /// The six filters of a family take 1% of its memory, which [`Rules::get_budget_bytes`] leaves unassigned.
 const FILTER_BUDGET_DIVISOR: usize = 30;
+/// An outage of all outbound records leaves some in its first and last epoch. More show a router that exports rarely.
+const MAX_OUTAGE_PEER_EPOCH_COUNT: u32 = 2;
 /// The watched contacts are at most this part of a table of requests.
 const WATCH_CAPACITY_DIVISOR: usize = 32;
 /// Set in those of [`FamilyCounts::datagram_contacts`] that are of [`ContactKind::Request`].
@@ -238,6 +240,9 @@ pub struct Contacts {
     restart_age: Option<u32>,
     /// Whether the open epoch and the previous one have a contact from an outbound record.
     has_peers: [bool; 2],
+    /// Whether the open epoch has a fault, and the epochs with such a contact since the last one without a fault.
+    has_fault: bool,
+    faulty_peer_epoch_count: u32,
 }
 
 impl Contacts {
@@ -377,12 +382,18 @@ impl Contacts {
 
     /// If some outbound records still arrive, the peers that those excuse cast doubt on the others.
     pub fn record_fault(&mut self) {
-        if self.has_peers != [true; 2] {
+        self.has_fault = true;
+        self.faulty_peer_epoch_count =
+            self.faulty_peer_epoch_count.saturating_add(self.has_peers[0].into());
+        if self.has_peers != [true; 2]
+            && self.faulty_peer_epoch_count <= MAX_OUTAGE_PEER_EPOCH_COUNT
+        {
             self.record_restart();
         }
     }
 
     pub fn open_epoch(&mut self, rules: &Rules) {
+        self.faulty_peer_epoch_count *= u32::from(mem::take(&mut self.has_fault));
         self.has_peers = [false, self.has_peers[0]];
         self.restart_age = self.restart_age.map(|age| age.saturating_add(1));
         self.watched.open_epoch(rules);

@@ -55,8 +55,10 @@ impl RunningFloods {
         true
     }
 
-    /// Forgets the floods whose next export is overdue.
+    /// Forgets the floods whose alert has ended. An export in every flood window may be an epoch late.
     pub fn remove_expired(&mut self, epoch: Epoch, rules: &Rules) {
-        self.0.retain(|_, it| epoch.0.wrapping_sub(it.last_epoch.0) < rules.bucket_count.into());
+        self.0.retain(|_, it| {
+            epoch.0.wrapping_sub(it.last_epoch.0) <= u64::from(rules.flood_window_epochs) + 1
+        });
     }
 }

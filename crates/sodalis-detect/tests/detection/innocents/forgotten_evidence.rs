@@ -268,6 +268,21 @@ fn lasting_outage_of_the_outbound_records_hides_no_later_flood() {
     assert_eq!(count_listed(&member.run_epoch(create_answers(ATTACKER, 500, 123, 15))), [0, 500]);
 }
 
+#[test]
+fn lasting_fault_beside_a_router_that_exports_each_minute_hides_no_later_flood() {
+    let mut member = create_member();
+    let mut run_epoch = |index: u32, answer_count| {
+        let answers = create_answers(ATTACKER, answer_count, 123, 30).into_iter();
+        let answers = answers.map(|it| FlowRecord { duration_millis: Some(60_000), ..it });
+        let outbound = (0..10).map(OUTBOUND_KINDS[0]).filter(|_| index.is_multiple_of(6));
+        member.add_records(answers.chain(outbound).chain([create_server_data()]));
+        (index >= 20).then(|| member.detector.record_fault());
+        count_listed(&member.run_epoch([]))
+    };
+    (0..48).for_each(|index| _ = run_epoch(index, 0));
+    assert_eq!(run_epoch(48, 500), [0, 500]);
+}
+
 /// Each seed draws the servers' rate and sampling, the ordinary peers, the memory, and the time and length of a fault.
 #[test]
 fn no_fault_lists_a_usual_server() {
