@@ -115,7 +115,8 @@ impl Bouncers {
         sent_bans: Option<(StoreState, Vec<SentBan>)>,
     ) {
         let (sequence, now) = (self.log.get_sequence(), views.gateway.get_time());
-        if !self.recorded_list.ptr_eq(&Arc::downgrade(blocklist)) {
+        if !self.recorded_list.ptr_eq(&Arc::downgrade(blocklist)) || self.log.is_extension_due(now)
+        {
             self.log.record_changes(blocklist, now);
             self.recorded_list = Arc::downgrade(blocklist);
         }

@@ -1,5 +1,6 @@
 //! `sodalis group`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -62,7 +63,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         connection.fetch_versions().await?;
     }
     let request = match arguments.action {
-        Action::SetVoters { names } => ChangeNodes::SetVoters(names.into_iter().collect()),
+        Action::SetVoters { names } => {
+            let voters = BTreeSet::from_iter(names.iter().cloned());
+            ensure!(voters.len() == names.len(), "a voter is named twice");
+            ChangeNodes::SetVoters(voters)
+        }
         Action::Remove { name } => {
             // The call itself accepts an absent node, so that it can be retried.
             let (_, status) = connection.query_group(group).await?;

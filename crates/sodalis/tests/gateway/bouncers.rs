@@ -200,6 +200,20 @@ fn firewall_bouncer_gets_each_extension_of_a_long_list_once() {
     assert_eq!(count_changes(&gateway, &create_agent(), "10.0.0.2"), [1000, 1000]);
 }
 
+#[test]
+fn deferred_extension_is_sent_while_the_ledger_waits() {
+    let (gateway, agent) = (TestGateway::start_gateway(ENFORCED), create_agent());
+    let first_epoch = gateway.publish_sources(create_scanners(20));
+    assert_eq!(count_changes(&gateway, &agent, ""), [0, 20]);
+    (0..5).for_each(|_| _ = gateway.fail_epoch());
+    gateway.publish_sources(create_scanners(20));
+    gateway.fail_epoch();
+    assert_eq!(count_changes(&gateway, &agent, "")[0], 0, "the extension is not deferred");
+    // The bans that the bouncer holds end at 600 s.
+    gateway.set_time(first_epoch, 575);
+    assert_eq!(count_changes(&gateway, &agent, ""), [20, 20]);
+}
+
 /// Returns the number of deletions in each poll, while 5,000 bans are extended before they lapse.
 fn extend_long_list() -> Vec<usize> {
     let gateway = TestGateway::start_gateway(ENFORCED);

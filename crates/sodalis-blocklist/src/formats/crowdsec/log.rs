@@ -36,6 +36,8 @@ pub struct DecisionLog {
     sequence: u32,
     /// No deletion needs its repetition before this time.
     repetition_second: i64,
+    /// When the first deferred extension is due.
+    extension_second: Option<i64>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,19 +79,26 @@ fn compute_jitter(prefix: IpNet) -> u8 {
 }
 
 impl Ban {
-    /// Returns whether bouncers need a new decision for `entry`. An extension is due once they hold
+    /// Returns when bouncers need the extension to `expires`, if that is one. It is due once they hold
     /// only 50% to 75% of its remaining time; the fraction varies by prefix to spread the load.
     /// A long list needs fewer extensions, so there it is up to 25%, plus [`REPEAT_SECONDS`].
-    fn is_outdated(&self, entry: &BlocklistEntry, is_long_list: bool, now: i64) -> bool {
-        let (expires, held_seconds) = (entry.expires.as_second(), self.announced_expiry - now);
+    fn find_extension_second(&self, expires: i64, is_long_list: bool) -> Option<i64> {
         let (margin, min_share) = if is_long_list { (REPEAT_SECONDS, 0) } else { (0, 512) };
-        let share = min_share + i64::from(compute_jitter(entry.prefix));
-        let is_extension_due = (held_seconds - margin) * 1024 <= (expires - now) * share
-            || held_seconds <= REPEAT_SECONDS;
+        let share = min_share + i64::from(compute_jitter(self.prefix));
+        let held_end = self.announced_expiry - margin;
+        // The most seconds `t` before `held_end` with `t * 1024 <= (expires - held_end + t) * share`.
+        let lead_seconds = (expires - held_end) * share / (1024 - share);
+        let due_second = (held_end - lead_seconds).min(self.announced_expiry - REPEAT_SECONDS);
+        (expires > self.announced_expiry && self.change != Change::Deleted).then_some(due_second)
+    }
+
+    /// Returns whether bouncers need a new decision for `entry`.
+    fn is_outdated(&self, entry: &BlocklistEntry, is_long_list: bool, now: i64) -> bool {
+        let expires = entry.expires.as_second();
         self.change == Change::Deleted
             || self.is_flood != is_flood(entry)
             || expires < self.expires
-            || (expires > self.announced_expiry && is_extension_due)
+            || self.find_extension_second(expires, is_long_list).is_some_and(|due| due <= now)
     }
 
     /// Returns whether the ban is deleted, and has timed out in every bouncer that has timeouts.
@@ -109,6 +118,11 @@ impl DecisionLog {
     /// Returns the position of a bouncer that has all changes.
     pub fn get_sequence(&self) -> u32 {
         self.sequence
+    }
+
+    /// Returns whether [`Self::record_changes`] would extend a ban, although the list is unchanged.
+    pub fn is_extension_due(&self, now: Timestamp) -> bool {
+        self.extension_second.is_some_and(|second| second <= now.as_second())
     }
 
     /// Records how `current` differs from the previous list.
@@ -146,6 +160,8 @@ impl DecisionLog {
                 }
             }
         }
+        let find_due_second = |ban: &Ban| ban.find_extension_second(ban.expires, is_long_list);
+        self.extension_second = self.bans.iter().filter_map(find_due_second).min();
         self.remove_old_deletions(now);
         insert_sorted(&mut self.bans, additions, |ban| ban.prefix);
     }

@@ -128,6 +128,8 @@ fn replace_all_voters() -> Deployment {
     (4..=6).for_each(|number| deployment.start_node(operator, number));
     (4..=6).for_each(|number| deployment.wait_for_node(operator, number));
     deployment.record_endpoints(0, [14, 15, 16], &[]);
+    let error = deployment.try_command(operator, "group set-voters a4 a5 a6 a6").unwrap_err();
+    assert!(error.contains("a voter is named twice"), "{error}");
     deployment.try_command(operator, "group set-voters a4 a5 a6").unwrap();
     list_nodes(&deployment, operator, &|it| {
         it.contains("leader") && it.matches("learner").count() == 3
