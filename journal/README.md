@@ -142,6 +142,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Review of the streamed protocol](protocol-review.md)
 - [Do the marks and calls of 0.3.0 depend on traffic?](traffic-dependence-review.md)
 - [Do the last fixes of 0.3.0 depend on traffic?](traffic-dependence-final-review.md)
+- [Do the fixes of 0.4.1 depend on traffic?](traffic-dependence-0.4.1.md)
 - [Review of 0.4.0: privacy, and the evaluation with four groups](review-of-0.4.0.md)
 - [Leads on availability](availability-leads.md)
 - [Review of fault tests that changed after they failed](changed-fault-tests.md)

@@ -71,6 +71,20 @@ pub(crate) struct FrameId {
     byte_count: usize,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct LinkState {
+    /// Whether the link has proved too narrow for the current rate, so that no step can clear a backlog.
+    pub is_full: bool,
+    frame_bytes: usize,
+}
+
+impl LinkState {
+    /// Returns the bytes that the link carries in `duration`, even if the frames halve.
+    pub fn estimate_capacity(self, duration: Duration) -> usize {
+        duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize * self.frame_bytes / 2
+    }
+}
+
 pub(crate) struct FrameSender {
     instance: u64,
     is_padded: bool,
@@ -132,14 +146,9 @@ impl FrameSender {
         self.was_period_slow
     }
 
-    /// Returns whether the link has proved too narrow for the current rate, so that no step can clear a backlog.
-    pub fn is_link_full(&self) -> bool {
-        !self.is_probing && self.frame_bytes < self.rate.get_frame_bytes()
-    }
-
-    /// Returns the bytes that the link carries in `duration`, even if the frames halve.
-    pub fn estimate_capacity(&self, duration: Duration) -> usize {
-        duration.div_duration_f32(COUNT_FRAME_INTERVAL) as usize * self.frame_bytes / 2
+    pub fn get_link_state(&self) -> LinkState {
+        let is_full = !self.is_probing && self.frame_bytes < self.rate.get_frame_bytes();
+        LinkState { is_full, frame_bytes: self.frame_bytes }
     }
 
     /// Call it in each interval, with the size of what waits for the next message.
@@ -160,10 +169,10 @@ impl FrameSender {
         }
     }
 
-    /// Returns the size that the next message should have, if the next frame has room for it. During
-    /// a fault the counts stay with the caller, which can still discard or reorder them.
-    pub fn find_message_budget(&self) -> Option<usize> {
-        let has_room = self.get_end_offset() - self.next_offset < self.frame_bytes;
+    /// Returns the size that the next message should have, if the next `frame_count` frames have room for it.
+    /// During a fault the counts stay with the caller, which can still discard or reorder them.
+    pub fn find_message_budget(&self, frame_count: usize) -> Option<usize> {
+        let has_room = self.get_end_offset() - self.next_offset < frame_count * self.frame_bytes;
         (self.stream.is_empty() || has_room && !self.has_failed && !self.is_blocked())
             .then_some(MAX_MESSAGE_BYTES.min(MESSAGE_FRAME_COUNT * self.frame_bytes))
     }
@@ -425,7 +434,7 @@ mod tests {
                 }
                 let take_frame = |_| {
                     if let Some(message) =
-                        sender.find_message_budget().and_then(|_| messages.next())
+                        sender.find_message_budget(1).and_then(|_| messages.next())
                     {
                         sender.start_message(&message);
                     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sodalis_detect::{Counts, PerCountClass, SynCredits};
 use sodalis_host::Host;
 use sodalis_ledger::{VersionStore, extend_history};
@@ -26,7 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep};
 
 use super::{Assignment, CollectorHealth, CountSink, ListenerHealth, TrafficTotals};
 use crate::collector_list::CollectorList;
-use crate::frames::FrameSender;
+use crate::frames::{FrameSender, LinkState};
 use crate::messages::{
     CollectorState, FrameReceipt, GatewayState, GetAssignment, GetSourceChanges, GetVersions,
     Heartbeat, PushCounts,
@@ -39,7 +39,7 @@ use crate::{ClockAccuracy, LinkSettings, LocalTime};
 pub(crate) const MAX_QUEUE_BYTES: usize = 256 << 20;
 /// Counts are subsampled so that they arrive within this time after their close.
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(200);
-/// Bounds the time for which subsampling one message holds the lock that the listeners need.
+/// Bounds the time for which subsampling one message delays the next.
 const MAX_SUBSAMPLED_BYTES: usize = 16 << 20;
 /// A class of counts leaves this many times the queued bytes of the classes before it, so that its own
 /// backlog does not leave them too little time at the close.
@@ -51,6 +51,15 @@ const NO_SUBSAMPLING: PerCountClass = PerCountClass { scalable: 1, probes: 1, ex
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 /// A listener without a backlog confirms a close within this time.
 const MAX_CONFIRMATION_MILLIS: u64 = 100;
+
+/// How the next message is taken from the queue.
+#[derive(Clone, Copy)]
+struct MessagePlan {
+    link: LinkState,
+    /// See [`State::find_awaited_epoch`].
+    first_epoch: Epoch,
+    divisors: PerCountClass,
+}
 
 struct State {
     queue: BatchQueue,
@@ -125,10 +134,10 @@ impl State {
     }
 
     /// Returns by how much the counts from `epoch` on must shrink, to meet its close and to fit the queue.
-    fn compute_subsampling_divisors(&self, epoch: Epoch, sender: &FrameSender) -> PerCountClass {
+    fn compute_subsampling_divisors(&self, epoch: Epoch, link: LinkState) -> PerCountClass {
         let time_to_close =
             if epoch < self.progress.watermark { Duration::ZERO } else { self.get_time_to_close() };
-        let capacity = sender.estimate_capacity(time_to_close + MAX_DRAIN_DURATION);
+        let capacity = link.estimate_capacity(time_to_close + MAX_DRAIN_DURATION);
         // In the upper half of the queue, the divisor rises to 256.
         let excess_bytes = self.queue.count_memory_bytes(epoch).saturating_sub(MAX_QUEUE_BYTES / 2);
         let min_divisor = 1 << excess_bytes.div_ceil(MAX_QUEUE_BYTES / 16);
@@ -156,64 +165,80 @@ impl State {
         }
     }
 
-    /// Returns about `max_byte_count` of the batches from `first_epoch` on. It subsamples a flood that the link
-    /// cannot carry, which would otherwise keep the member out of the epoch.
+    /// Returns the first epoch whose close still waits for counts.
+    fn find_awaited_epoch(&self) -> Epoch {
+        let is_awaited = self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION
+            || self.get_backlog_cause(self.get_closed_epoch()).depends_on_traffic()
+                && self.gateway_open_epoch <= self.get_closed_epoch();
+        if is_awaited { self.get_closed_epoch() } else { self.progress.watermark }
+    }
+
+    fn plan_message(&self, link: LinkState) -> MessagePlan {
+        let first_epoch = self.find_awaited_epoch();
+        let divisors = (self.queue.find_first_epoch(first_epoch).filter(|_| link.is_full))
+            .map_or(NO_SUBSAMPLING, |epoch| self.compute_subsampling_divisors(epoch, link));
+        MessagePlan { link, first_epoch, divisors }
+    }
+
+    /// Returns about `max_byte_count` of the awaited batches. It subsamples a flood that the link cannot carry,
+    /// which would otherwise keep the member out of the epoch, and releases the lock meanwhile.
     fn take_awaited_batches(
-        &mut self,
-        first_epoch: Epoch,
+        state: &mut MutexGuard<Self>,
+        MessagePlan { link, first_epoch, divisors }: MessagePlan,
         max_byte_count: usize,
-        sender: &FrameSender,
     ) -> Vec<(Epoch, Counts)> {
         let epochs = first_epoch..=Epoch(u64::MAX);
-        let next_epoch = self.queue.find_first_epoch(first_epoch);
-        let divisors = (next_epoch.filter(|_| sender.is_link_full()))
-            .map_or(NO_SUBSAMPLING, |epoch| self.compute_subsampling_divisors(epoch, sender));
         // Probes and exemptions are subsampled only for a lasting backlog. A burst at the close delays it instead.
-        let open_epoch = self.progress.watermark;
-        let PerCountClass { probes, exemptions, .. } = self.queue.count_class_bytes(open_epoch);
-        if sender.is_link_full()
-            && probes + exemptions > sender.estimate_capacity(MAX_DRAIN_DURATION)
-        {
-            self.last_backlog_epoch = Some(open_epoch);
+        let open_epoch = state.progress.watermark;
+        let PerCountClass { probes, exemptions, .. } = state.queue.count_class_bytes(open_epoch);
+        if link.is_full && probes + exemptions > link.estimate_capacity(MAX_DRAIN_DURATION) {
+            state.last_backlog_epoch = Some(open_epoch);
         }
         if divisors == NO_SUBSAMPLING {
-            return self.queue.take_batches(epochs, max_byte_count);
+            return state.queue.take_batches(epochs, max_byte_count);
         }
         let (mut batches, mut input_bytes, mut output_bytes) = (Vec::new(), 0, 0);
+        let mut credits = std::mem::take(&mut state.syn_credits);
         while output_bytes < max_byte_count
             && input_bytes < MAX_SUBSAMPLED_BYTES
-            && let Some((epoch, mut counts)) = self.queue.pop_batch(&epochs)
+            && let Some((epoch, mut counts)) = state.queue.pop_batch(&epochs)
         {
             input_bytes += get_batch_size(&counts);
-            let divisors = match Some(epoch) <= self.last_backlog_epoch {
+            let divisors = match Some(epoch) <= state.last_backlog_epoch {
                 true => divisors,
                 false => PerCountClass { scalable: divisors.scalable, ..NO_SUBSAMPLING },
             };
-            if counts.subsample_floods(divisors, &mut self.syn_credits, &mut rand::rng()) {
-                self.progress.record_loss(epoch, self.get_backlog_cause(epoch));
+            let subsample = || counts.subsample_floods(divisors, &mut credits, &mut rand::rng());
+            if MutexGuard::unlocked(state, subsample) {
+                let cause = state.get_backlog_cause(epoch);
+                state.progress.record_loss(epoch, cause);
             }
             output_bytes += get_batch_size(&counts);
             batches.push((epoch, counts));
         }
+        state.syn_credits = credits;
         batches
     }
 
     /// Returns about `max_byte_count` of batches, and the progress that holds once they are delivered.
-    /// Counts that have missed their close go last, and only if `sender` can deliver them before the
-    /// next close, so that a backlog costs no later epoch.
     fn take_batches(
-        &mut self,
+        state: &Mutex<Self>,
+        plan: MessagePlan,
         max_byte_count: usize,
-        sender: &FrameSender,
     ) -> (Vec<(Epoch, Counts)>, Progress) {
-        let is_awaited = self.watermark_time.elapsed() < COUNT_PRIORITY_DURATION
-            || self.get_backlog_cause(self.get_closed_epoch()).depends_on_traffic()
-                && self.gateway_open_epoch <= self.get_closed_epoch();
-        let first_epoch = match is_awaited {
-            true => self.get_closed_epoch(),
-            false => self.progress.watermark,
-        };
-        let mut batches = self.take_awaited_batches(first_epoch, max_byte_count, sender);
+        let mut state = state.lock();
+        let batches = Self::take_awaited_batches(&mut state, plan, max_byte_count);
+        state.finish_message(batches, plan, max_byte_count)
+    }
+
+    /// Adds the counts that have missed their close to `batches`, but only if the link can deliver them before
+    /// the next close, so that a backlog costs no later epoch.
+    fn finish_message(
+        &mut self,
+        mut batches: Vec<(Epoch, Counts)>,
+        MessagePlan { link, first_epoch, .. }: MessagePlan,
+        max_byte_count: usize,
+    ) -> (Vec<(Epoch, Counts)>, Progress) {
         let mut next_epoch = Epoch(0);
         while let Some(epoch) =
             self.queue.find_first_epoch(next_epoch).filter(|it| *it < first_epoch)
@@ -230,7 +255,7 @@ impl State {
         if queued_epoch.is_none() && is_watermark_sent {
             let taken_bytes = batches.iter().map(|(_, counts)| counts.get_byte_count()).sum();
             let capacity =
-                sender.estimate_capacity(self.get_time_to_close()).saturating_sub(taken_bytes);
+                link.estimate_capacity(self.get_time_to_close()).saturating_sub(taken_bytes);
             let overdue =
                 self.queue.take_batches_within(Epoch(0)..=first_epoch, max_byte_count, capacity);
             batches.splice(..0, overdue);
@@ -256,7 +281,7 @@ pub struct CollectorReplaced;
 
 /// Queues counts, and delivers each batch to each gateway process at most once.
 pub struct Uplink {
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
     gateway_versions: watch::Sender<Option<GatewayVersions>>,
     instance: u64,
     start_time: Instant,
@@ -266,7 +291,7 @@ pub struct Uplink {
 
 impl Uplink {
     pub fn new(host: Arc<dyn Host>, settings: LinkSettings) -> Arc<Self> {
-        let state = Mutex::new(State {
+        let state = Arc::new(Mutex::new(State {
             queue: BatchQueue::new(MAX_QUEUE_BYTES),
             syn_credits: SynCredits::default(),
             watermarks: ListenerWatermarks::default(),
@@ -284,7 +309,7 @@ impl Uplink {
             last_slow_epoch: None,
             last_backlog_epoch: None,
             gateway_open_epoch: Epoch(0),
-        });
+        }));
         let (instance, gateway_versions) = (host.generate_public_random(), Default::default());
         Arc::new(Self {
             state,
@@ -465,6 +490,22 @@ impl Uplink {
         let (mut ticks, mut calls) = (create_ticks(COUNT_FRAME_INTERVAL), FuturesUnordered::new());
         let mut gateway_incarnation = None;
         let (mut sent_progress, mut next_health_time) = (Progress::default(), Instant::now());
+        let mut start_message = |sender: &mut FrameSender,
+                                 (batches, progress): (Vec<_>, Progress),
+                                 gateway_incarnation| {
+            let health = (Instant::now() >= next_health_time).then(|| {
+                next_health_time = Instant::now() + HEALTH_INTERVAL;
+                self.get_health()
+            });
+            if !batches.is_empty() || progress != sent_progress || health.is_some() {
+                sent_progress = progress.clone();
+                let traffic = std::mem::take(&mut self.state.lock().traffic);
+                let push = PushCounts { gateway_incarnation, batches, progress, traffic, health };
+                sender.start_message(&encode_message(&push));
+            }
+        };
+        // It has at most one element, which keeps the messages in order.
+        let mut jobs = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
@@ -475,6 +516,10 @@ impl Uplink {
                     sender.handle_response(id, receipt.map(|it| it.received_offset));
                     continue;
                 }
+                Some(content) = jobs.next() => {
+                    start_message(&mut sender, content, gateway_incarnation);
+                    continue;
+                }
                 _ = ticks.tick() => {}
             }
             sender.update_rate(self.state.lock().count_awaited_bytes());
@@ -482,18 +527,16 @@ impl Uplink {
                 let state = &mut *self.state.lock();
                 state.last_slow_epoch = Some(state.progress.watermark);
             }
-            if let Some(max_byte_count) = sender.find_message_budget() {
-                let (batches, progress) = self.state.lock().take_batches(max_byte_count, &sender);
-                let health = (Instant::now() >= next_health_time).then(|| {
-                    next_health_time = Instant::now() + HEALTH_INTERVAL;
-                    self.get_health()
-                });
-                if !batches.is_empty() || progress != sent_progress || health.is_some() {
-                    sent_progress = progress.clone();
-                    let traffic = std::mem::take(&mut self.state.lock().traffic);
-                    let push =
-                        PushCounts { gateway_incarnation, batches, progress, traffic, health };
-                    sender.start_message(&encode_message(&push));
+            let plan = self.state.lock().plan_message(sender.get_link_state());
+            // Subsampling in this task would skip frames and heartbeats, so a flood would make the link slow.
+            let is_job = plan.divisors != NO_SUBSAMPLING;
+            let budget = sender.find_message_budget(1 + usize::from(is_job));
+            if let Some(max_byte_count) = budget.filter(|_| jobs.is_empty()) {
+                let state = self.state.clone();
+                let take_batches = move || State::take_batches(&state, plan, max_byte_count);
+                match is_job {
+                    true => jobs.push(self.host.run_blocking(take_batches)),
+                    false => start_message(&mut sender, take_batches(), gateway_incarnation),
                 }
             }
             let epoch = self.state.lock().find_past_epoch(0).unwrap_or_default();

@@ -150,6 +150,30 @@ async fn flood_that_exceeds_a_link_makes_the_member_neither_absent_nor_partial()
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn duration_of_subsampling_makes_the_member_neither_absent_nor_partial() {
+    for delay_millis in [30, 100, 150] {
+        let (gateway, uplink, _task) = start_link(41, 20).await;
+        *gateway.job_delay.lock() = Duration::from_millis(delay_millis);
+        for index in 3..7 {
+            // The flood ends when the collector expects the close.
+            sleep(Duration::from_secs(EPOCH_SECONDS) - BATCH_INTERVAL * BATCH_COUNT as u32).await;
+            let counts = (100, 200 * PROBES_PER_MBIT);
+            let actual = run_flooded_epoch(&gateway, &uplink, index, counts, (0, &|_| {})).await;
+            assert_eq!(actual, (0, vec![QueueFull]), "delay_millis={delay_millis} index={index}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the close must end within CLOSE_TIMEOUT")]
+async fn collector_without_cpu_time_for_a_flood_keeps_its_member_in_the_epoch() {
+    let (gateway, uplink, _task) = start_link(41, 20).await;
+    *gateway.job_delay.lock() = Duration::from_millis(1000);
+    sleep(Duration::from_secs(EPOCH_SECONDS) - BATCH_INTERVAL * BATCH_COUNT as u32).await;
+    run_flooded_epoch(&gateway, &uplink, 3, (100, 200 * PROBES_PER_MBIT), (0, &|_| {})).await;
+}
+
 /// Returns an ACK from a source of its own to one used address.
 fn create_segment(index: u32) -> FlowRecord {
     FlowRecord {

@@ -148,7 +148,7 @@ impl Transport for Link {
 
 /// Computes on the test's own runtime, so that paused time does not advance during a job.
 /// The wall clock follows that time.
-struct TestHost(Arc<dyn Host>, LocalTime);
+struct TestHost(Arc<dyn Host>, LocalTime, Arc<Mutex<Duration>>);
 
 impl Host for TestHost {
     fn get_disk(&self) -> Arc<dyn Disk> {
@@ -169,13 +169,21 @@ impl Host for TestHost {
     }
 
     fn spawn_blocking(&self, job: Job) {
-        self.0.spawn_blocking(job);
+        match *self.2.lock() {
+            Duration::ZERO => self.0.spawn_blocking(job),
+            delay => drop(tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                job();
+            })),
+        }
     }
 }
 
 pub struct TestGateway {
     pub intake: Intake,
     pub host: Arc<dyn Host>,
+    /// The time that each blocking job of `host` takes.
+    pub job_delay: Arc<Mutex<Duration>>,
     pub link: Arc<Link>,
     epoch: Arc<AtomicU64>,
     pub consortium: watch::Sender<Arc<Consortium>>,
@@ -192,11 +200,12 @@ impl TestGateway {
         let directory = TempDir::new().unwrap();
         let system = SystemHost::open_directory(directory.path()).unwrap();
         let start_time = LocalTime::new(system.get_unix_millis());
-        let host: Arc<dyn Host> = Arc::new(TestHost(system, start_time));
+        let job_delay = Arc::<Mutex<Duration>>::default();
+        let host: Arc<dyn Host> = Arc::new(TestHost(system, start_time, job_delay.clone()));
         let (link, epoch) = (Arc::default(), Arc::new(AtomicU64::new(FIRST_EPOCH.0)));
         let consortium = watch::Sender::new(create_consortium(detection));
         let intake = start_intake(&host, &link, &epoch, &consortium);
-        Self { intake, host, link, epoch, consortium, _directory: directory }
+        Self { intake, host, job_delay, link, epoch, consortium, _directory: directory }
     }
 
     pub fn restart_gateway(&mut self) {

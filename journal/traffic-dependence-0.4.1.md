@@ -1,0 +1,50 @@
+# Do the fixes of 0.4.1 depend on traffic?
+
+An independent model, which wrote none of them, read the changes from `ec810099` to `be0565dd`. It looked for a mark, message size, call count or time that another
+party can see and that now depends on a member's traffic, and for secrets in logs, metrics and API answers.
+
+## What it read
+
+It read the diff of each crate's `src`, without unit tests and imports.
+
+| Crates | Lines |
+| --- | --- |
+| `aggregator`, `ledger`, `consensus`, `net`, `mpc`, `submitter`, `sketch`, `protocol` | The added and the removed ones |
+| `gateway`, `host`, `history`, `blocklist`, `collector`, `intake`, `flow`, `detect`, `sodalis` | The added ones, with two lines of context |
+
+It did not read the checker, the simulation, the generator, the testbed or the replay, which no member runs in production. It wrote no new prober against the flood rules.
+
+## Findings
+
+| Finding | State |
+| --- | --- |
+| [Subsampling skipped frames](bugs/subsampling-skips-frames.md), so a flood set the public mark on a busy host | Fixed |
+| [The allocator's one lock](bugs/allocator-lock-stalls-listener.md) let the detector stall listeners and uploads | Fixed |
+| A member's FlowSpec rules have the source ports of its own reflections, which its upstream sees | Intended, and now in the manual |
+| The adjustment of weights copies the report, so a loaded member is late slightly sooner | Part of the lateness leak |
+
+## No dependence found
+
+| Mechanism | Why |
+| --- | --- |
+| The seal's allowance for overload, demotions, restores and versions | They follow uploads of fixed size, CPU time and ledgers. Nodes hold only shares and results. |
+| Repeated slow votes, and their longer window gap | They follow the ledger, and not the detector's own turns. |
+| The gap after a restart or a reload | It follows the settings, and whether the member has ever had a record. |
+| The warm-up of a further exporter | It follows ports and sequence numbers. The manual has what that shows. |
+| New causes of `incomplete_reports` | That vote is secret, and names no member. |
+| Logs, metrics, alarms, configuration errors and backups | None of the new lines has a key, token or share. Those with traffic stay within the member. |
+
+## Attempts that were undone
+
+Each was built behind a switch, and made its expected failure pass.
+
+| Leak | Attempt | Result |
+| --- | --- | --- |
+| A short pause marks only if the socket overflows | Mark each pause that the buffer could not hold at the stated capacity | With 1 MiB buffers and 16 busy loops on four cores, idle members were partial in 28 of 45 epochs, and 9 of 15 results were withheld. With the default buffer, none was partial. |
+| | Treat every overflow in a pause under 0.5 s as traffic | A starved or paused collector loses votes without naming its member. Two tests of that promise fail. |
+| A slow link marks only with a backlog | Mark each epoch of a slow link | Links that lose nothing are partial. Four other tests fail, among them that of the first epoch after a repair. |
+| A window gap shows the end of an own allowlist entry | Set no gap | The entry's hosts lack votes for a window without a mark, and `own_rule_that_needs_discarded_records_is_a_window_gap` fails. To keep their probes, the detector would need a second set of scan tables. |
+| An upload shows whether its sketch was on time | Start the slots at 550 ms | Every upload is 400 ms later, and a report that needs over 550 ms shows as before. A member can choose this with `submission.upload_offset_ms`. |
+
+The marks have a common limit. A loss by a fault must name its member, and whether a marginal fault loses anything depends on the traffic. So a mark is either set without a loss,
+missing after one, or a function of the traffic.
