@@ -117,3 +117,4 @@ These were weakened after they had failed. The [seal](bugs/slow-member-fails-loa
 | The starvation test in `limits.rs` | Any violation beside P8 passes | Only P8, as in 0.4.0, and a hundredth of the cores must pass. The strict demand at a two-hundredth and a thousandth is an expected failure. |
 
 `minority_of_the_members_cannot_hold_a_seal_until_the_epoch_fails` now expects the seal at 10 s instead of 12 and 13.9 s, which is stricter.
+`spoofed_flood_releases_only_real_sources` now expects `incomplete_reports` and `truncated` for 5M spoofed probes of unused space a second. An epoch has 50M of them and the tables hold 8.9M, and such evictions have set the mark since `7033a4ae`, before 0.4.1. It still requires the exact sources, and no mark for a flood of used space.

@@ -12,6 +12,9 @@ It read the diff of each crate's `src`, without unit tests and imports.
 | `aggregator`, `ledger`, `consensus`, `net`, `mpc`, `submitter`, `sketch`, `protocol` | The added and the removed ones |
 | `gateway`, `host`, `history`, `blocklist`, `collector`, `intake`, `flow`, `detect`, `sodalis` | The added ones, with two lines of context |
 
+It then read the added lines of the same crates from `be0565dd` to `cd517207`, in the same way. Three of those commits are its own fixes, so their review is not independent:
+`9ea2a881`, `6d803d7e` and `cd517207`.
+
 It did not read the checker, the simulation, the generator, the testbed or the replay, which no member runs in production. It wrote no new prober against the flood rules.
 
 ## Findings
@@ -21,6 +24,7 @@ It did not read the checker, the simulation, the generator, the testbed or the r
 | [Subsampling skipped frames](bugs/subsampling-skips-frames.md), so a flood set the public mark on a busy host | Fixed |
 | [The allocator's one lock](bugs/allocator-lock-stalls-listener.md) let the detector stall listeners and uploads | Fixed |
 | A member's FlowSpec rules have the source ports of its own reflections, which its upstream sees | Intended, and now in the manual |
+| The end of an unattributed stream flood's alert (`running_floods.rs`) compares two excesses without secret noise, so a prober's flood may show a change of that prefix's ordinary rate | Only read. It has the form of the known leak of the crowd rule |
 | The adjustment of weights copies the report, so a loaded member is late slightly sooner | Part of the lateness leak |
 
 ## No dependence found
@@ -28,6 +32,7 @@ It did not read the checker, the simulation, the generator, the testbed or the r
 | Mechanism | Why |
 | --- | --- |
 | The seal's allowance for overload, demotions, restores and versions | They follow uploads of fixed size, CPU time and ledgers. Nodes hold only shares and results. |
+| Copy backlogs, congestion and the majority's rate of uploads | They follow the sizes and slots of uploads, and the groups' links. |
 | Repeated slow votes, and their longer window gap | They follow the ledger, and not the detector's own turns. |
 | The gap after a restart or a reload | It follows the settings, and whether the member has ever had a record. |
 | The warm-up of a further exporter | It follows ports and sequence numbers. The manual has what that shows. |

@@ -125,7 +125,11 @@ fn check_epochs_with_settings(
         let expected = traffic.compute_findings(epoch, &contributors);
         let detail = parameters.scenario.get_detail();
         let marks = [merged.truncated, merged.activity.incomplete_reports];
-        assert_eq!(marks, [detail == Detail::Partial; 2], "epoch {epoch} of {parameters:?}");
+        // At this rate, the default memory limit evicts probes, which may be a light scanner's first ones.
+        let has_evictions = parameters.scenario == Scenario::SpoofedUnused
+            && parameters.records_per_second >= 5_000_000;
+        let has_marks = detail == Detail::Partial || has_evictions;
+        assert_eq!(marks, [has_marks; 2], "epoch {epoch} of {parameters:?}");
         let differences = actual.list_differences(&expected, detail);
         assert!(
             differences.is_empty(),
