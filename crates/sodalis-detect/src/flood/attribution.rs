@@ -11,6 +11,7 @@ use super::contacts::DroppedContact;
 use super::crowds::{CrowdSurvey, Crowds};
 use super::destinations::{Surge, Surges};
 use super::partition::EpochContext;
+use super::postponed_votes::{PortState, PortStates};
 use super::row::FloodRow;
 use super::senders::Senders;
 use super::shapes::Shape;
@@ -46,7 +47,7 @@ const MIN_REFLECTOR_COUNT: u32 = 64;
 const MIN_STREAM_PORT_REFLECTOR_COUNT: u32 = 256;
 /// The sources with one port below the ephemeral range from which none of them is blocked.
 const MIN_POSSIBLE_REFLECTOR_COUNT: u32 = 16;
-/// The senders of a port are not judged yet if their further exports will bring this part of those counts.
+/// The votes for the senders of a port wait if their further exports will bring this part of those counts.
 const MIN_EXPECTED_FRACTION: f32 = 3.0 / 4.0;
 /// The peers of one application use a range of up to this many ports on both sides.
 const PEER_PORT_COUNT: u16 = 32;
@@ -181,15 +182,17 @@ struct Survey {
 }
 
 /// Sets [`Senders::is_attributed`] in all `partitions`. The `flooded_keys` exceed their threshold
-/// whatever the suspects add. Returns the surges with attributed rows, and the traffic of those.
+/// whatever the suspects add. Returns the surges with attributed rows, and the traffic of those. Adds the
+/// shared source ports to `ports`.
 pub fn attribute_floods<F: AddressFamily>(
     partitions: &mut [Senders<F>],
     flooded_keys: &HashSet<TrafficKey>,
+    ports: &mut PortStates,
     context: &EpochContext<F>,
 ) -> HashMap<TrafficKey, VectorParts> {
     let mut attributed = HashMap::<_, VectorParts>::default();
-    mark_shared_source_ports(partitions, Scope::Address, context.rules);
-    mark_shared_source_ports(partitions, Scope::Region, context.rules);
+    mark_shared_source_ports(partitions, Scope::Address, ports, context.rules);
+    mark_shared_source_ports(partitions, Scope::Region, ports, context.rules);
     let row_count = partitions.iter().map(|senders| senders.rows.len()).sum();
     let parallelism = context.parallelism.limit_to_elements(row_count);
     for scope in [Scope::Address, Scope::Prefix, Scope::Region] {
@@ -484,6 +487,7 @@ fn get_request_vector(vector: Vector) -> Vector {
 fn mark_shared_source_ports<F: AddressFamily>(
     partitions: &mut [Senders<F>],
     scope: Scope,
+    states: &mut PortStates,
     rules: &Rules,
 ) {
     // Peers and VPN clients share a source port too, but they send to a port of their protocol.
@@ -512,32 +516,30 @@ fn mark_shared_source_ports<F: AddressFamily>(
             }
         }
     }
-    // The number of sources, and that after the exports that are still due.
-    let counts = ports
-        .into_iter()
-        .map(|(key, it)| (key, (it.count_sources(), it.estimate_final_count(rules))));
-    let counts = HashMap::from_iter(counts.filter(|&(_, (count, final_count))| {
-        count >= MIN_POSSIBLE_REFLECTOR_COUNT || final_count.is_some()
-    }));
+    // The ports of reflectors, each with whether they are so many that their rates do not matter.
+    let mut reflected = HashMap::default();
+    for (key @ (_, port), exports) in ports {
+        let min_count = if is_stream_port(port) {
+            MIN_STREAM_PORT_REFLECTOR_COUNT
+        } else {
+            MIN_REFLECTOR_COUNT
+        };
+        let min_possible_count =
+            if port < FIRST_EPHEMERAL_PORT { MIN_POSSIBLE_REFLECTOR_COUNT } else { min_count };
+        if exports.count_sources() >= min_possible_count {
+            reflected.insert(key, exports.count_sources() >= min_count && scope == Scope::Address);
+            states.insert(key, PortState::Reflected);
+        } else if exports.estimate_final_count(rules)
+            >= Some(MIN_EXPECTED_FRACTION * min_possible_count as f32)
+        {
+            states.insert(key, PortState::Growing);
+        }
+    }
     for row in partitions.iter_mut().flat_map(|senders| &mut senders.rows) {
-        let Some(&(count, final_count)) = find_key(row).and_then(|key| counts.get(&key)) else {
-            continue;
-        };
-        let min_count = match is_stream_port(row.source_port) {
-            true => MIN_STREAM_PORT_REFLECTOR_COUNT,
-            false => MIN_REFLECTOR_COUNT,
-        };
-        let min_possible_count = match row.source_port < FIRST_EPHEMERAL_PORT {
-            true => MIN_POSSIBLE_REFLECTOR_COUNT,
-            false => min_count,
-        };
-        if count >= min_count && scope == Scope::Address {
-            (row.vector, row.purpose) = (Vector::UdpReflection, Purpose::Answer);
-        } else if count >= min_possible_count {
-            row.vector = Vector::UdpReflection;
-        } else if final_count >= Some(MIN_EXPECTED_FRACTION * min_possible_count as f32) {
-            // This purpose gives a sender with few source ports no shape.
-            row.purpose = Purpose::Session;
+        let Some(&is_answer) = find_key(row).and_then(|key| reflected.get(&key)) else { continue };
+        row.vector = Vector::UdpReflection;
+        if is_answer {
+            row.purpose = Purpose::Answer;
         }
     }
 }

@@ -29,6 +29,7 @@ mod noise;
 mod octets;
 mod partition;
 mod plain;
+mod postponed_votes;
 mod profile;
 mod rate_table;
 mod recovery;

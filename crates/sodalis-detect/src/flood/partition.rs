@@ -8,6 +8,7 @@ use sodalis_sketch::{Family, Parallelism, Prefix};
 
 use super::contacts::Contacts;
 use super::destinations::{Destinations, Surges};
+use super::postponed_votes::{PortStates, PostponedRows};
 use super::row::{FloodRow, split_by_prefix};
 use super::senders::Senders;
 use super::table::FloodTable;
@@ -115,16 +116,22 @@ impl<F: AddressFamily> Partition<F> {
     }
 }
 
-/// Returns the votes for the attributed rows of `senders`.
-pub fn vote_on_senders<F: AddressFamily>(senders: &Senders<F>) -> NewVotes {
-    // These hosts stand out from noise only together, so only their source gets a vote.
-    let (mut rows, mut pooled_hosts) = (Vec::new(), HashSet::default());
+/// Returns the votes for the attributed rows of `senders`, and for the `postponed` ones that `ports` make due.
+pub fn vote_on_senders<F: AddressFamily>(
+    senders: &Senders<F>,
+    postponed: &mut PostponedRows<F>,
+    ports: &PortStates,
+    context: &EpochContext<F>,
+) -> NewVotes {
+    let mut rows = Vec::new();
     for sender in &senders.senders {
-        for index in sender.rows.clone().filter(|&index| senders.is_attributed[index]) {
-            rows.push(senders.rows[index]);
-            pooled_hosts.extend(sender.may_be_forged.then(|| senders.rows[index].get_host()));
-        }
+        let indices = sender.rows.clone().filter(|&index| senders.is_attributed[index]);
+        rows.extend(indices.map(|index| (senders.rows[index], sender.may_be_forged)));
     }
+    postponed.exchange_rows(&mut rows, ports, |host| !context.excluded_hosts.contains_host(host));
+    // These hosts stand out from noise only together, so only their source gets a vote.
+    let pooled_hosts = HashSet::from_iter(rows.iter().filter(|it| it.1).map(|it| it.0.get_host()));
+    let mut rows = Vec::from_iter(rows.into_iter().map(|it| it.0));
     rows.sort_by_key(FloodRow::get_host);
     let mut votes = NewVotes::default();
     votes.add_rows(&rows, |prefix, rows| {

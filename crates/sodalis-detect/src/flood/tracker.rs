@@ -20,6 +20,7 @@ use super::partition::{
     EpochContext, PARTITION_COUNT, Partition, get_partition_index, vote_on_senders,
 };
 use super::plain;
+use super::postponed_votes::{PortStates, PostponedRows};
 use super::region_levels::RegionLevels;
 use super::regions::PrefixExcess;
 use super::row::FloodRow;
@@ -50,6 +51,8 @@ pub struct FloodTracker<F: AddressFamily> {
     excluded_hosts: RangeSet<F::Host>,
     destinations: Destinations,
     partitions: Vec<Partition<F>>,
+    /// One element for each partition.
+    postponed_rows: Vec<PostponedRows<F>>,
     pub contacts: Contacts,
     /// The closes since a collector last subsampled observations.
     pub subsampling_age: Option<u32>,
@@ -113,6 +116,9 @@ impl<F: AddressFamily> FloodTracker<F> {
             excluded_hosts: list_excluded_hosts::<F>(&rules.allowlist),
             destinations: Destinations::default(),
             partitions: std::iter::repeat_with(Partition::default).take(PARTITION_COUNT).collect(),
+            postponed_rows: std::iter::repeat_with(PostponedRows::default)
+                .take(PARTITION_COUNT)
+                .collect(),
             contacts: Contacts::default(),
             subsampling_age: None,
             alerts: Alerts::default(),
@@ -346,8 +352,12 @@ impl<F: AddressFamily> FloodTracker<F> {
         let mut large = LargeSurges::from_senders(&senders, &context, &self.destinations, running);
         let mut attributed = HashMap::default();
         let votes = if rules.has_baselines() {
-            attributed = attribute_floods(&mut senders, &large.flooded, &context);
-            parallelism.map_tasks(senders.iter(), vote_on_senders)
+            let mut ports = PortStates::default();
+            attributed = attribute_floods(&mut senders, &large.flooded, &mut ports, &context);
+            let tasks = senders.iter().zip(&mut self.postponed_rows);
+            parallelism.map_tasks(tasks, |(senders, postponed)| {
+                vote_on_senders(senders, postponed, &ports, &context)
+            })
         } else {
             parallelism.map_tasks(partitions.iter(), |partition| {
                 let rows = partition.table.select_rows(surges);

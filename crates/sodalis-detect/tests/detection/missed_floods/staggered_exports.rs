@@ -139,3 +139,23 @@ fn reflectors_that_join_later_get_no_vote_for_a_direct_flood() {
     assert!(vectors.contains(&Vector::UdpReflection));
     assert!(!vectors.contains(&Vector::Udp), "reflectors have votes for a direct flood");
 }
+
+#[test]
+fn bots_that_stop_one_after_the_other_get_votes_for_a_direct_flood() {
+    for (host_count, source_port, step_millis) in
+        [(30, 40_000, 700), (60, 40_000, 900), (8, 7777, 1000), (12, 7777, 3000)]
+    {
+        let floods = Vec::from_iter((0..host_count).map(|index| Streams {
+            first_octet: 11 + index,
+            host_count: 1,
+            source_port,
+            packets_per_second: 150_000,
+            millis: 0..3000 + step_millis * u32::from(index),
+            interval_millis: u32::MAX / 2,
+        }));
+        let reports = run_streams(&floods, 1);
+        let hosts = BTreeSet::from_iter(reports[..7].iter().flat_map(list_hosts));
+        assert_eq!(hosts.len(), usize::from(host_count), "source_port={source_port}");
+        assert_eq!(list_voted_vectors(&reports), [Vector::Udp].into(), "host_count={host_count}");
+    }
+}
