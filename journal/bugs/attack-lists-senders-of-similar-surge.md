@@ -5,7 +5,9 @@
 - **Causes:**
   - A NAT address without a sampled PSH is spared within a crowd only if its flows last. Its 300 flows had 11 packets a second each, and few samples often put that below the limit of 10.
   - Slow streams join a flood that has their length, unless they are as many as its bots. Only 9 of 1,000 had enough samples to count.
-- **Fix:** Flows that recur as often as 2,000 equal ones are those of clients at any rate. If a flood's fast streams share one port, no slow stream to another port joins it.
+- **Fix:** Flows that recur as often as 2,000 equal ones are those of clients if they may reach that rate within the sampling error. If a flood's fast streams share one port, no slow stream to another port joins it.
 - **Rejected:** More samples for each suspect beside innocents. A busy server always has innocents, so that would have doubled the rate that every bot needs.
-- **Cost:** Within a crowd, bots that send ACKs with options in under 2,000 slow flows are spared too.
+- **Regressions:** An independent model that reviewed the first version hid ACK bots with 1,500 ports of 2 packets a second, because any rate sufficed, and slow bots with their own ports beside a heavy one.
+  `ack_bots_with_a_pool_of_ports_are_listed_beside_spoofed_acks` and `slow_bots_with_ports_of_their_own_are_listed_beside_a_heavy_one` show them.
+- **Cost:** Slow bots on a second port leave the uploads' records. `slow_bots_on_a_second_port_are_listed` is an expected failure.
 - **Test:** `attack_with_the_packets_of_a_surge_lists_none_of_its_senders`.

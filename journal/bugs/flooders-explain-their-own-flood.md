@@ -3,8 +3,9 @@
 - **Found by:** A search for the cause of a report that a million GRE packets a second beside 20 light tunnels had no alert. That report's records were not kept.
 - **Symptom:** In 240 random cases, the alert was missing only if the flood came from the tunnels' own hosts. It then ended after about 130 s. A flood from new hosts loses it after their 10 minutes of probation.
 - **Cause:** An established sender learns from a surge, and explains its traffic once it has a quarter of that rate. That takes 80 s, however much it has grown.
-- **Fix:** For UDP, GRE and other protocols, a destination stays flooded until its excess has fallen by half of what was unexplained (`running_floods.rs`). The votes do not change.
+- **Fix:** If new heavy senders of GRE, or of UDP on an unknown port, add a whole threshold, the destination stays flooded until its excess has fallen by half of that (`running_floods.rs`). The votes do not change.
 - **Rejected:** Slower learning. It only postpones the end, and keeps innocent senders new for longer.
-- **Cost:** New tunnels that exceed the threshold keep their alert until the baseline has half of their traffic, or they get an override. A restart forgets the state.
+- **Regression:** The first version covered all UDP. An independent model that reviewed it got an alert of 36 minutes for known WireGuard peers that had grown. `alert_of_grown_tunnels_on_a_known_port_ends_within_minutes` shows it.
+- **Cost:** New or grown tunnels of those two kinds leave the flood's records, and keep their alert until the baseline has half of their traffic, or they get an override. `alert_of_grown_tunnels_on_an_unknown_port_ends_within_minutes` is an expected failure. A restart forgets the state.
 - **Open:** One case had no alert at all. Its flood began 25 s after the first record, in flows whose records had begun in the [warm-up](flood-in-warm-up.md).
 - **Test:** `alert_lasts_after_senders_without_votes_have_learned_their_rates`, and from the other side `alert_ends_with_its_flood_while_usual_senders_exceed_the_baseline`.

@@ -15,5 +15,7 @@
   | The chosen one, with each new slope applied to the time before it | 20 | 73 |
 
   The model's chosen row ended the learning after 80 s instead of at the first fast change. On other floods, pulling back towards a projected level changed 122 and 85 only to 119 and 70. Of 47 cases of the reviewer's comparison with `evaluate`, 5 are better and none is worse.
-- **Open:** The total does not show a rise that begins, or ends, while the flood varies. `alert_of_a_varying_flood_ends_if_a_daily_rise_begins_during_it` is an expected failure.
+- **Regression:** An independent model that reviewed the fix showed that the slope absorbed a running flood if the rise stopped, for 42% of 150 epochs. The level now grows at most half a threshold more than the total's maximum.
+  `alert_of_a_varying_flood_lasts_after_the_daily_rise_has_stopped` shows it.
+- **Open:** The total does not show a rise that begins while the flood varies, or that goes on while such a flood weakens. `alert_of_a_varying_flood_ends_if_a_daily_rise_begins_during_it` is an expected failure.
 - **Test:** `alert_of_a_varying_flood_ends_during_a_daily_rise` and `alert_of_a_region_follows_each_kind_of_varying_flood`.

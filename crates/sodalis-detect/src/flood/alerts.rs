@@ -33,8 +33,9 @@ pub struct LargeSurges {
     /// Those that legitimate senders do not explain.
     pub flooded: HashSet<TrafficKey>,
     pub spoofed: SpoofedFloods,
-    /// For each region, the traffic of its legitimate senders, and of all that stand out from noise.
-    region_parts: HashMap<TrafficKey, [Buckets; 2]>,
+    /// For each region, the traffic of its legitimate senders, of all that stand out from noise, and the datagrams of
+    /// its new heavy senders.
+    region_parts: HashMap<TrafficKey, [Buckets; 3]>,
     pub running: RunningFloods,
 }
 
@@ -51,13 +52,13 @@ impl LargeSurges {
             ((key.is_whole_prefix() && key.get_vector().is_some()) || surges.covers_region(**key))
                 && surge.excess.get_fraction_of(surge.threshold) >= 1.0
         };
-        // The traffic of legitimate senders, and of all that stand out from noise.
+        // The parts are those of `region_parts`.
         let large_keys = surges.by_key.iter().filter(is_large).map(|(&key, _)| key);
-        let mut parts = HashMap::from_iter(large_keys.map(|key| (key, <[Buckets; 2]>::default())));
+        let mut parts = HashMap::from_iter(large_keys.map(|key| (key, <[Buckets; 3]>::default())));
         for Senders { senders, rows, real_traffic, .. } in partitions {
             for (key, buckets) in real_traffic {
                 for key in [*key, key.to_region::<F>()] {
-                    parts.entry(key).and_modify(|[_, real]| real.merge_buckets(buckets));
+                    parts.entry(key).and_modify(|[_, real, _]| real.merge_buckets(buckets));
                 }
             }
             for sender in senders {
@@ -68,10 +69,14 @@ impl LargeSurges {
                     |row, is_light| {
                         let is_connection =
                             row.purpose == Purpose::Segment && sender.mixed_samples > 0.0;
-                        if !is_light && (is_usual || sender.carries_data || is_connection) {
-                            for key in [row.get_key(), row.get_key().to_region::<F>()] {
-                                parts.entry(key).and_modify(|[it, _]| row.add_to_buckets(it));
-                            }
+                        let index = match is_usual || sender.carries_data || is_connection {
+                            _ if is_light => return,
+                            true => 0,
+                            false if row.purpose == Purpose::Datagram => 2,
+                            false => return,
+                        };
+                        for key in [row.get_key(), row.get_key().to_region::<F>()] {
+                            parts.entry(key).and_modify(|it| row.add_to_buckets(&mut it[index]));
                         }
                     },
                 );
@@ -106,18 +111,18 @@ impl LargeSurges {
                     buckets.find_peak_without(&excess) - (buckets.find_peak() - surge.excess),
                 )
             {
-                parts.iter_mut().for_each(|part| part.merge_buckets(&excess));
+                parts[..2].iter_mut().for_each(|part| part.merge_buckets(&excess));
                 self.judge_surge((key, epoch), &parts, surge, destinations);
             }
         }
         levels.retain_epoch(epoch);
     }
 
-    /// Records whether the traffic of `key` reaches the threshold of `surge` without each of its two `parts`.
+    /// Records whether the traffic of `key` reaches the threshold of `surge` without each of its first two `parts`.
     fn judge_surge(
         &mut self,
         (key, epoch): (TrafficKey, Epoch),
-        parts: &[Buckets; 2],
+        parts: &[Buckets; 3],
         surge: &Surge,
         destinations: &Destinations,
     ) {
@@ -126,7 +131,9 @@ impl LargeSurges {
             let baseline = destinations.get_baseline(key.to_part(LightSenders::ALL[index]));
             buckets.find_peak_without(&parts[index]) - baseline
         });
-        let is_flooded = self.running.update_flood((key, epoch), surge, unexplained);
+        let datagrams = parts[2].find_peak().combine_with(unexplained, f32::min);
+        let is_flooded = self.running.update_flood((key, epoch), surge, datagrams)
+            || unexplained.get_fraction_of(surge.threshold) >= 1.0;
         let is_spoofed = unverified.get_fraction_of(surge.threshold) >= 1.0;
         self.flooded.extend(is_flooded.then_some(key));
         // The light senders of a reflection vector are reflectors, whose addresses are real.

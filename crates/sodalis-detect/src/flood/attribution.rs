@@ -145,9 +145,8 @@ impl Flood {
     fn includes_suspect(&self, suspicion: &Suspicion) -> bool {
         let port = suspicion.request_port.or(suspicion.stream_port);
         let has_port = |ports: &HashSet<u16>| {
-            // Each bot may stream to a port of its own. If all share one, a length ties no other slow stream to them.
-            (self.is_stream && (!suspicion.is_slow || ports.len() > 1))
-                || port.is_some_and(|it| ports.contains(&it))
+            // If all fast streams share a port, their length ties no slow stream to another port to them.
+            (self.is_stream && !suspicion.is_slow) || port.is_some_and(|it| ports.contains(&it))
         };
         (suspicion.is_certain || !self.needs_certainty) && self.ports.as_ref().is_none_or(has_port)
     }
@@ -281,8 +280,7 @@ fn judge_senders<F: AddressFamily>(
                     let surge = scope.find_surge(&rows[0], context.surges);
                     let is_initial = surge.is_some_and(|it| it.initial_packets.is_some());
                     let is_trusted = sender.is_initial && surge.is_none_or(|it| it.trusts_warm_up);
-                    let is_ambiguous = !(shape.is_unambiguous() || suspicion.has_random_ports);
-                    if is_trusted || (is_initial && is_ambiguous) {
+                    if is_trusted || (is_initial && !shape.is_unambiguous()) {
                         continue;
                     }
                     if suspicion.may_be_requested && context.contacts.is_sampled() {
@@ -463,7 +461,9 @@ fn select_floods(surveys: &[Survey]) -> HashMap<GroupKey, Flood> {
         {
             *reflected_loads.entry((target, part)).or_default() += load;
         }
-        let (ports, is_stream) = (suspects.find_flooded_ports(), matches!(shape, Shape::Stream(_)));
+        let is_stream = matches!(shape, Shape::Stream(_));
+        let ports =
+            suspects.find_flooded_ports().filter(|_| !is_stream || suspects.port_loads.len() == 1);
         candidates.push((key, load, Flood { needs_certainty, is_stream, ports }));
     }
     candidates.retain(|&((target, vector, shape), load, _)| match shape {

@@ -19,6 +19,8 @@ use crate::settings::{MIN_WARM_UP_EPOCHS, Rules};
 pub const MAX_SILENCE_SECONDS: u64 = 1800;
 /// An exporter sends each of its flows within this time.
 const MAX_EXPORT_INTERVAL_SECONDS: u32 = 65;
+/// The epochs from which a new feed shows how often it exports. One export can span two.
+const MIN_PEER_EPOCH_COUNT: u32 = 3;
 /// Further feeds get no warm-up.
 pub const MAX_FEED_COUNT: usize = 1 << 16;
 /// The bit of [`FeedRun::feed`] that is set if the records state their sampling interval.
@@ -133,7 +135,9 @@ struct Pauses {
     usual_length: u32,
     /// The epochs for which its flows are still returning after an outage.
     return_count: u32,
-    /// Whether another feed began during that outage.
+    /// Its `observed_count` before that outage, less a warm-up. Younger feeds began during the outage.
+    outage_count: u32,
+    /// Whether such a feed is still active. If none is, the traffic has only moved there and back.
     has_new_peer: bool,
     /// After an unusual pause that was too short for an outage: its `observed_count` at the pause's start and end.
     short_pause: Option<[u32; 2]>,
@@ -142,19 +146,23 @@ struct Pauses {
 /// States that a feed has just returned from an outage.
 #[derive(Clone, Copy)]
 pub struct FeedReturn {
-    /// Whether another feed began meanwhile, whose warm-up may have taken this one for replaced.
+    /// Whether an active feed began meanwhile, whose warm-up may have taken this one for replaced.
     pub has_new_peer: bool,
 }
 
 impl Pauses {
+    /// It is `max_interval` unless the feed has been observed for `min_count` epochs before its current pause.
+    fn get_export_interval(&self, min_count: u32, max_interval: u32) -> u32 {
+        let known_count =
+            self.observed_count.saturating_sub(self.length).saturating_sub(self.restored_count);
+        if known_count >= min_count { self.usual_length + 1 } else { max_interval }
+    }
+
     /// Returns the length of the current pause, if it was an outage. An exporter with a new source port gets
     /// its feed back within three export intervals.
     fn end_pause(&mut self, max_interval: u32) -> Option<u32> {
+        let interval = self.get_export_interval(max_interval, max_interval);
         let length = std::mem::take(&mut self.length);
-        let is_known =
-            self.observed_count.saturating_sub(length).saturating_sub(self.restored_count)
-                >= max_interval;
-        let interval = if is_known { self.usual_length + 1 } else { max_interval };
         if length > 3 * interval {
             return Some(length);
         }
@@ -214,7 +222,12 @@ impl Feeds {
             let max_count = observed_count.min(length + MIN_WARM_UP_EPOCHS);
             let has_new_peer = self.feeds.values().any(|it| it.pauses.observed_count < max_count);
             self.feeds.entry(key).and_modify(|it| {
-                it.pauses = Pauses { return_count: max_interval, has_new_peer, ..it.pauses };
+                it.pauses = Pauses {
+                    return_count: max_interval,
+                    outage_count: observed_count - max_count,
+                    has_new_peer,
+                    ..it.pauses
+                };
             });
         }
         warm_count
@@ -249,9 +262,21 @@ impl Feeds {
                 end < observed_count
                     && active_counts.range(observed_count - end..max_count).next().is_some()
             };
-            if pauses.short_pause.take_if(is_outage).is_some() {
+            if let Some([start, _]) = pauses.short_pause.take_if(is_outage) {
                 (pauses.return_count, pauses.has_new_peer) = (max_interval + 1, true);
+                pauses.outage_count = start.saturating_sub(MIN_WARM_UP_EPOCHS);
             }
+        }
+    }
+
+    fn update_new_peers(&mut self, max_interval: u32) {
+        let pauses = self.feeds.values().map(|feed| &feed.pauses);
+        let active = pauses
+            .filter(|it| it.length <= it.get_export_interval(MIN_PEER_EPOCH_COUNT, max_interval));
+        let min_count = active.map(|it| it.observed_count).min();
+        for Feed { pauses, .. } in self.feeds.values_mut() {
+            pauses.has_new_peer =
+                min_count.is_some_and(|it| it < pauses.observed_count - pauses.outage_count);
         }
     }
 
@@ -302,6 +327,7 @@ impl Feeds {
                 feed.warm_age = feed.warm_age.max(feed.age + 1);
             }
         }
+        self.update_new_peers(max_interval);
         has_loss
     }
 }

@@ -107,7 +107,7 @@ pub struct Flows {
     pub has_odd_port: bool,
     /// Whether they are streams. Random ports give nearly every packet a flow of its own.
     pub are_lasting: bool,
-    /// Whether they are fewer than random ports give, however slow each is.
+    /// Whether they are fewer than random ports give, and may be streams within the sampling error.
     pub are_repeated: bool,
     /// The estimated packets a second of each flow.
     pub flow_rate: f32,
@@ -144,7 +144,8 @@ impl Flows {
             has_odd_port: flows.iter().any(|((_, flow), _)| (flow.1 | flow.2) % 2 == 1),
             are_lasting: pairs > MIN_LASTING_FLOW_RATE * expected_pairs
                 && pairs * MAX_LASTING_FLOW_COUNT > samples * samples / 2.0,
-            are_repeated: pairs * MAX_REPEATED_FLOW_COUNT > samples * samples / 2.0,
+            are_repeated: pairs * MAX_REPEATED_FLOW_COUNT > samples * samples / 2.0
+                && (pairs.sqrt() + 2.0).powi(2) > MIN_LASTING_FLOW_RATE * expected_pairs,
             flow_rate: pairs / expected_pairs,
             expected_pairs,
         }

@@ -28,8 +28,9 @@ struct ReturnedTraffic {
     rate: Volume,
     /// What has been added to the baseline.
     added: Volume,
-    /// See [`FeedReturn::has_new_peer`].
+    /// [`FeedReturn::has_new_peer`] of any record in the last epoch with one, and whether that is the open epoch.
     has_new_peer: bool,
+    has_arrivals: bool,
     /// The epochs until no bucket of the outage can lower the baseline any more.
     remaining_epoch_count: u32,
 }
@@ -44,6 +45,7 @@ impl BaselineRecovery {
     /// Returns the buckets for a record of a feed that has just returned.
     pub fn get_returned_buckets(&mut self, feed_return: FeedReturn, rules: &Rules) -> &mut Buckets {
         let returned = self.returned.get_or_insert_default();
+        returned.has_new_peer &= std::mem::replace(&mut returned.has_arrivals, true);
         returned.has_new_peer |= feed_return.has_new_peer;
         returned.remaining_epoch_count = rules.bucket_count + 1;
         &mut returned.buckets
@@ -74,11 +76,13 @@ impl BaselineRecovery {
         }
     }
 
-    /// Returns what the open epoch adds to `baseline`.
+    /// Returns what the open epoch adds to `baseline`. It is negative if the new peer has turned out to be silent.
     pub fn compute_rise(&self, baseline: Volume) -> Volume {
         let Some(returned) = &self.returned else { return Volume::ZERO };
         let (rate, fall) = (returned.get_rate(), self.get_limit(returned.has_new_peer) - baseline);
-        (rate - returned.added).combine_with(fall, f32::min).combine_with(Volume::ZERO, f32::max)
+        (rate - returned.added)
+            .combine_with(fall, f32::min)
+            .combine_with(returned.added * -1.0, f32::max)
     }
 
     /// Adds the open epoch's rise to `baseline`, before that follows the complete buckets. `warm_up` is
@@ -103,14 +107,18 @@ impl BaselineRecovery {
         self.returned.take_if(|returned| {
             (returned.rate, returned.added) = (returned.get_rate(), returned.added + rise);
             returned.buckets.open_epoch(bucket_count).for_each(drop);
+            returned.has_arrivals = false;
             returned.remaining_epoch_count -= 1;
             returned.remaining_epoch_count == 0
         });
+        let returned = self.returned.as_ref().filter(|it| it.has_new_peer);
+        let certain_baseline = *baseline - returned.map_or(Volume::ZERO, |it| it.added);
         self.period_epoch_count += 1;
         if self.period_epoch_count > count_silence_epochs(rules) {
-            (self.max_baselines, self.period_epoch_count) = ([*baseline, self.max_baselines[0]], 0);
+            (self.max_baselines, self.period_epoch_count) =
+                ([certain_baseline, self.max_baselines[0]], 0);
         }
-        self.max_baselines[0] = self.max_baselines[0].combine_with(*baseline, f32::max);
+        self.max_baselines[0] = self.max_baselines[0].combine_with(certain_baseline, f32::max);
         if warm_up.is_none() {
             self.warm_up_baseline = self.get_limit(false);
         }

@@ -1,7 +1,8 @@
 //! Telling a flood of a region from its daily rise, which can exceed the baseline by a threshold too.
 //!
 //! Only a sudden rise starts an alert. It lasts while the traffic exceeds the *ordinary level*, which follows the
-//! gradual changes of the total and none of the sudden ones. While a flood varies, the level keeps its last slope.
+//! gradual changes of the total and none of the sudden ones. While a flood varies, the level keeps its last slope,
+//! as long as the total reaches new maxima.
 
 use foldhash::HashMap;
 use sodalis_protocol::Epoch;
@@ -17,6 +18,8 @@ use crate::settings::Rules;
 const SLOPE_WEIGHT: f32 = 1.0 / 8.0;
 /// The epochs without a sudden change from which the changes of a flooded region are those of its ordinary traffic.
 const MIN_GRADUAL_EPOCH_COUNT: u32 = 12;
+/// While a flood varies, the level grows by at most this many thresholds more than the total's maximum.
+const MAX_UNSEEN_GROWTH: f32 = 1.0 / 2.0;
 /// A daily rise exceeds its baseline by at most this many thresholds, and at most doubles it.
 const MAX_BASELINE_LAG: f32 = 4.0;
 
@@ -49,6 +52,10 @@ struct Flood {
     /// The complete epochs since its last sudden change, and the part of `volume` that they have added.
     gradual_epoch_count: u32,
     gradual_change: Volume,
+    /// The highest total since the level last followed it, and the most by which any total has exceeded the level.
+    maxima: Option<[Volume; 2]>,
+    /// The part of [`Level::ordinary`] that those refute.
+    refuted_growth: Volume,
     /// The epochs until no bucket has any of it.
     remaining_epoch_count: u32,
 }
@@ -56,6 +63,10 @@ struct Flood {
 impl Level {
     fn new(ordinary: Volume, slope: Volume, epoch: Epoch) -> Self {
         Self { ordinary, slope, epoch, baseline: None, measured_epoch: epoch, flood: None }
+    }
+
+    fn get_ordinary(&self) -> Volume {
+        self.ordinary - self.flood.as_ref().map_or(Volume::ZERO, |flood| flood.refuted_growth)
     }
 }
 
@@ -109,18 +120,22 @@ impl RegionLevels {
         let limit_change = |change: Volume| {
             change.combine_with(threshold * (1.0 / older_age), |it, max| it.clamp(-max, max))
         };
+        let measure_change = |change: Volume| {
+            change.combine_with(change * -1.0, f32::max).get_fraction_of(threshold)
+        };
         let (has_flood, expected_older) =
             (level.flood.is_some(), level.ordinary - level.slope * older_age);
         if let Some(flood) = &mut level.flood {
             if !is_incomplete {
                 let change = older - flood.volume - expected_older;
-                let size = change.combine_with(change * -1.0, f32::max).get_fraction_of(threshold);
-                (flood.gradual_epoch_count, flood.gradual_change) = match size * older_age <= 1.0 {
-                    true => {
-                        (flood.gradual_epoch_count.saturating_add(1), flood.gradual_change + change)
-                    }
-                    false => (0, Volume::ZERO),
-                };
+                (flood.gradual_epoch_count, flood.gradual_change) =
+                    match measure_change(change) * older_age <= 1.0 {
+                        true => (
+                            flood.gradual_epoch_count.saturating_add(1),
+                            flood.gradual_change + change,
+                        ),
+                        false => (0, Volume::ZERO),
+                    };
                 if flood.gradual_epoch_count >= MIN_GRADUAL_EPOCH_COUNT {
                     let change = std::mem::take(&mut flood.gradual_change);
                     let weight = match flood.gradual_epoch_count {
@@ -128,7 +143,22 @@ impl RegionLevels {
                         _ => SLOPE_WEIGHT,
                     };
                     level.slope = limit_change(level.slope + change * weight);
-                    level.ordinary = expected_older + change + level.slope * older_age;
+                    level.ordinary = expected_older + change + level.slope * older_age
+                        - std::mem::take(&mut flood.refuted_growth);
+                }
+                let volumes = [peak, peak - level.ordinary];
+                let maxima = flood.maxima.unwrap_or(volumes);
+                let [max_total, max_excess] =
+                    [0, 1].map(|index| maxima[index].combine_with(volumes[index], f32::max));
+                flood.maxima = Some([max_total, max_excess]);
+                if flood.gradual_epoch_count < MIN_GRADUAL_EPOCH_COUNT {
+                    let max_ordinary = max_total - max_excess + threshold * MAX_UNSEEN_GROWTH;
+                    flood.refuted_growth =
+                        (level.ordinary - max_ordinary).combine_with(Volume::ZERO, f32::max);
+                } else if measure_change(peak - older - level.slope * older_age) < MAX_UNSEEN_GROWTH
+                {
+                    // The newer buckets have no sudden change either.
+                    flood.maxima = None;
                 }
                 flood.volume = older - (level.ordinary - level.slope * older_age);
                 level.measured_epoch = epoch;
@@ -136,9 +166,12 @@ impl RegionLevels {
             // Once the alert has expired, the rest of the excess is an error of the level.
             let is_expiring =
                 flood.remaining_epoch_count + rules.flood_window_epochs == rules.bucket_count + 1;
-            if is_expiring && !is_incomplete && !is_reached(peak - level.ordinary) {
-                let rest = (peak - level.ordinary).combine_with(Volume::ZERO, f32::max);
-                (level.ordinary, flood.volume) = (level.ordinary + rest, flood.volume - rest);
+            let excess = peak - level.ordinary + flood.refuted_growth;
+            if is_expiring && !is_incomplete && !is_reached(excess) {
+                let change = excess.combine_with(Volume::ZERO, f32::max)
+                    - std::mem::take(&mut flood.refuted_growth);
+                (level.ordinary, flood.volume) = (level.ordinary + change, flood.volume - change);
+                flood.maxima = None;
             }
             level.ordinary = level.ordinary.combine_with(flood.min_ordinary, f32::max);
             flood.remaining_epoch_count -= u32::from(!is_incomplete || is_outdated);
@@ -159,8 +192,8 @@ impl RegionLevels {
             }
         }
         let reference =
-            if is_incomplete { older.combine_with(level.ordinary, f32::max) } else { older };
-        is_reached(peak - reference) || (has_flood && is_reached(peak - level.ordinary))
+            if is_incomplete { older.combine_with(level.get_ordinary(), f32::max) } else { older };
+        is_reached(peak - reference) || (has_flood && is_reached(peak - level.get_ordinary()))
     }
 
     /// States that `key` has an alert in the epoch of its last update.
@@ -172,6 +205,8 @@ impl RegionLevels {
                 // The older buckets do not have the flood yet.
                 gradual_epoch_count: MIN_GRADUAL_EPOCH_COUNT,
                 gradual_change: Volume::ZERO,
+                maxima: None,
+                refuted_growth: Volume::ZERO,
                 remaining_epoch_count: 0,
             };
             level.flood.get_or_insert(new_flood).remaining_epoch_count = rules.bucket_count + 1;
@@ -188,7 +223,7 @@ impl RegionLevels {
         let levels = self.levels.iter().filter(|(_, level)| level.ordinary.packets > 0.0);
         levels.map(|(key, level)| SavedBaseline {
             key: key.to_level(),
-            baseline: level.ordinary,
+            baseline: level.get_ordinary(),
             initial: Some(level.slope),
         })
     }

@@ -5,19 +5,15 @@
 
 use foldhash::HashMap;
 use sodalis_protocol::Epoch;
-use sodalis_sketch::Vector;
 
 use super::buckets::Volume;
 use super::destinations::Surge;
 use super::traffic_key::TrafficKey;
 use crate::settings::Rules;
 
-/// The vectors of tunnels and streams. The heavy senders of any other flood get votes, or show connections.
-const STREAM_VECTORS: [Vector; 3] = [Vector::Udp, Vector::Gre, Vector::OtherProtocol];
-
 /// All volumes are in thresholds.
 struct RunningFlood {
-    /// The most that legitimate senders have left unexplained, and the excess over the baseline at that time.
+    /// The most that its new senders have sent, and the excess over the baseline at that time.
     unexplained: f32,
     excess: f32,
     last_epoch: Epoch,
@@ -27,19 +23,16 @@ struct RunningFlood {
 pub struct RunningFloods(HashMap<TrafficKey, RunningFlood>);
 
 impl RunningFloods {
-    /// Returns whether the `surge` of `key` is a flood: if its `unexplained` part reaches the threshold, or it has
-    /// fallen by less than half of such a part since then.
+    /// Returns whether the `surge` of `key` has fallen by less than half of a running flood. One starts if `datagrams`,
+    /// which new heavy senders of unknown applications or tunnels add, reach the threshold.
     pub fn update_flood(
         &mut self,
         (key, epoch): (TrafficKey, Epoch),
         surge: &Surge,
-        unexplained: Volume,
+        datagrams: Volume,
     ) -> bool {
-        let is_new_flood = unexplained.get_fraction_of(surge.threshold) >= 1.0;
-        if !key.get_vector().is_some_and(|it| STREAM_VECTORS.contains(&it)) {
-            return is_new_flood;
-        }
-        let [excess, unexplained] = [surge.excess, unexplained]
+        let is_new_flood = datagrams.get_fraction_of(surge.threshold) >= 1.0;
+        let [excess, unexplained] = [surge.excess, datagrams]
             .map(|it| it.get_fraction_of(surge.threshold) * surge.noise_factor);
         let unexplained = unexplained.min(excess);
         let running = self.0.get_mut(&key).filter(|it| excess >= it.excess - it.unexplained / 2.0);

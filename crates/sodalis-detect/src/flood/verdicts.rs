@@ -44,8 +44,6 @@ pub struct Suspicion {
     pub is_certain: bool,
     /// Whether only a tool sends such packets.
     pub is_crafted: bool,
-    /// Whether they are also UDP with random ports on both sides. Steady senders of other crafted packets can be innocent.
-    pub has_random_ports: bool,
     /// Whether it is a stream that is too slow to add to a flood. It may still be part of one.
     pub is_slow: bool,
     /// Whether a [`Shape::Stream`] is a [`Shape::OtherStream`] too, in case each bot has its own length.
@@ -290,8 +288,6 @@ impl<F: AddressFamily> Case<'_, F> {
         let suspicion = Suspicion {
             is_certain,
             is_crafted,
-            has_random_ports: (is_crafted && vector == Vector::Udp)
-                && (profile.port.is_none() && self.flows.has_many_source_ports),
             is_slow: is_stream
                 && (has_slow_flows || !(is_fast || self.clearly_reaches_rate(stream_rate))),
             is_other_stream: matches!(shape, Shape::Stream(_))

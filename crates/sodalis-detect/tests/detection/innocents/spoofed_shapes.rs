@@ -652,3 +652,13 @@ fn dense_spoofed_bursts_from_half_of_four_sources_list_no_host() {
     });
     assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
 }
+
+#[test]
+#[should_panic(expected = "forged addresses are listed")]
+fn spoofed_bursts_that_last_two_seconds_list_no_host() {
+    let released = list_released_prefixes(6, |rng| {
+        let bursts = draw_bursts(draw_sources("45.7.0.0/16", 5000, rng), 6..=14, rng).into_iter();
+        bursts.map(|it| FlowRecord { duration_millis: Some(2000), ..it }).collect()
+    });
+    assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
+}

@@ -364,3 +364,55 @@ fn alert_ends_with_its_flood_while_usual_senders_exceed_the_baseline() {
 fn alert_of_a_varying_flood_ends_if_a_daily_rise_begins_during_it() {
     assert_varying_flood_ends(60);
 }
+
+#[test]
+fn alert_of_a_varying_flood_lasts_after_the_daily_rise_has_stopped() {
+    let find_failure = |has_pulses: bool| {
+        let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+        let is_missed = |&index: &u64| {
+            let flood_rate = match has_pulses {
+                _ if index < 40 => 0,
+                true => 250_000 * u64::from((index - 40) % 12 < 6),
+                false => {
+                    (280_000.0 + 80_000.0 * (index as f64 * std::f64::consts::TAU / 20.0).sin())
+                        as u64
+                }
+            };
+            let records = create_region_traffic(
+                50_000 + 4000 * (index.clamp(10, 45) - 10) + flood_rate,
+                &mut rng,
+            );
+            run_records(&mut member, records).activity.flood_rates.is_empty() && flood_rate > 0
+        };
+        Some((has_pulses, (0..130).find(is_missed)?))
+    };
+    let failures: Vec<_> = [false, true].into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "the first epochs without an alert are {failures:?}");
+}
+
+/// Asserts that known tunnels on UDP `port` have no alert 4 minutes after they have grown 16 times.
+fn assert_alert_of_grown_tunnels_ends(port: u16) {
+    let mut member = create_member();
+    for index in 0..70 {
+        let tunnels =
+            create_senders(Vector::Udp, 46, 20, if index < 34 { 500 } else { 8000 }).into_iter();
+        let tunnels = tunnels.zip(1..).map(|(it, host)| FlowRecord {
+            dst_addr: [198, 18, 1, host].into(),
+            dst_port: Some(port),
+            ..it
+        });
+        let rates = run_records(&mut member, tunnels).activity.flood_rates;
+        assert!(index < 58 || rates.is_empty(), "the false alert lasts: index={index}");
+    }
+}
+
+#[test]
+fn alert_of_grown_tunnels_on_a_known_port_ends_within_minutes() {
+    [51_820, 5004].into_iter().for_each(assert_alert_of_grown_tunnels_ends);
+}
+
+#[test]
+#[should_panic(expected = "the false alert lasts")]
+fn alert_of_grown_tunnels_on_an_unknown_port_ends_within_minutes() {
+    assert_alert_of_grown_tunnels_ends(7777);
+}

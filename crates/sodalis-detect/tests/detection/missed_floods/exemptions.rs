@@ -84,3 +84,51 @@ fn reflectors_that_are_dropped_at_the_row_limit_mark_the_report() {
         run_records(&mut member, sources.map(|it| FlowRecord { src_addr: it.into(), ..reflector }));
     assert!(report.activity.is_incomplete);
 }
+
+#[test]
+fn ack_bots_with_a_pool_of_ports_are_listed_beside_spoofed_acks() {
+    use rand::{Rng, SeedableRng};
+    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+    let reports = [(); 4].map(|()| {
+        let acks = (0..18_000).map(|index| {
+            let source = match index % 2 {
+                0 => [45, rng.random_range(0..30), 0, 7].into(),
+                _ => draw_address(parse_prefix("64.0.0.0/3"), &mut rng),
+            };
+            FlowRecord {
+                src_port: Some(32_768 + rng.random_range(0..1500)),
+                tcp_flags: Some(ACK),
+                bytes: Some(52),
+                age_millis: rng.random_range(0..10_000),
+                sampling_interval: std::num::NonZeroU32::new(100),
+                ..create_syn(source, [198, 18, 1, 1].into(), 443)
+            }
+        });
+        run_records(&mut member, acks)
+    });
+    assert_eq!(list_hosts(&reports[3]).len(), 30);
+}
+
+/// Returns the hosts with a vote among bots that each stream full packets at a rate to a port.
+fn count_listed_streams(streams: impl Iterator<Item = (u64, u16)>) -> usize {
+    let records = streams.zip(0..).map(|((rate, port), index)| {
+        let ports = (33_000 + 97 * u16::from(index), port);
+        create_udp([45, index, 0, 7].into(), [198, 18, 1, 1].into(), ports, rate / 100, 1428)
+    });
+    list_hosts(&run_records(&mut create_idle_member(), records)).len()
+}
+
+#[test]
+fn slow_bots_with_ports_of_their_own_are_listed_beside_a_heavy_one() {
+    let rates = [60_000, 3300, 3300, 3300, 3300, 3300, 1500, 1500, 1500, 1500];
+    assert_eq!(count_listed_streams(rates.into_iter().zip(7001..)), 10);
+}
+
+#[test]
+#[should_panic(expected = "bots are missed")]
+fn slow_bots_on_a_second_port_are_listed() {
+    let count =
+        |port| count_listed_streams([(5000, 7777); 30].into_iter().chain([(1500, port); 20]));
+    assert_eq!(count(7777), 50);
+    assert_eq!(count(7778), 50, "bots are missed");
+}

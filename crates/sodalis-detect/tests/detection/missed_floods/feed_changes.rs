@@ -91,27 +91,40 @@ fn steady_senders_of_bare_acks_are_learned_in_a_warm_up() {
 }
 
 #[test]
-fn udp_flood_that_runs_in_a_warm_up_is_listed_only_if_both_ports_are_random() {
+fn voice_relay_with_many_calls_is_learned_in_a_warm_up() {
     use rand::Rng;
-    let mut rng = SeededRng::seed_from_u64(1);
-    for (port_counts, duration_millis, expected_counts) in [
-        ([20_000, 20_000], 0, (20, 1)),
-        ([20_000, 20_000], 9000, (20, 1)),
-        // The requests of NAT addresses, and the answers to one.
-        ([20_000, 1], 0, (0, 0)),
-        ([1, 20_000], 0, (0, 0)),
-    ] {
-        let (mut member, bots) = (create_member(), create_senders(Vector::Udp, 45, 20, 100));
-        for index in 0..30 {
-            let flood = bots.iter().cycle().take(4000).map(|&bot| FlowRecord {
-                src_port: Some(rng.random_range(0..port_counts[0]) + 42_001),
-                dst_port: Some(rng.random_range(0..port_counts[1]) + 7777),
-                duration_millis: Some(duration_millis),
-                ..bot
-            });
-            let report = run_records(&mut member, flood);
-            let counts = (list_hosts(&report).len(), report.activity.flood_rates.len());
-            assert_eq!(counts, expected_counts, "port_counts={port_counts:?} index={index}");
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    for index in 0..12 {
+        // One in 250 samples is RTCP, on odd ports.
+        let samples = (0..10_000).map(|sample_index| {
+            let (call, offset) =
+                (rng.random_range(0..20_000_u16), u16::from(sample_index % 250 == 0));
+            let ports = (10_000 + 2 * call + offset, 60_000 - 2 * call + offset);
+            create_udp(
+                [45, 0, 0, 1].into(),
+                [198, 18, 1, 1].into(),
+                ports,
+                1,
+                200 - 80 * u64::from(offset),
+            )
+        });
+        assert_eq!(list_hosts(&run_records(&mut member, samples)).len(), 0, "index={index}");
+    }
+}
+
+#[test]
+fn traffic_that_moves_to_another_exporter_and_back_hides_no_flood() {
+    for (end_index, flood_delay) in [(70, 3), (70, 30), (36, 5)] {
+        let (mut member, mut rng) = (create_noiseless_member(), SeededRng::seed_from_u64(1));
+        for index in 0..end_index + 40 {
+            let is_flooded = index >= end_index + flood_delay;
+            let mut records =
+                create_light_traffic(300_000 + 200_000 * u32::from(is_flooded), &mut rng);
+            if (30..end_index).contains(&index) {
+                add_separate_records(&mut member, std::mem::take(&mut records));
+            }
+            let has_alert = !member.run_epoch(records).report.activity.flood_rates.is_empty();
+            assert_eq!(has_alert, is_flooded, "end_index={end_index} index={index}");
         }
     }
 }
