@@ -23,8 +23,8 @@ const MAX_EXPORT_DELAY_MILLIS: u64 = 2000;
 /// In multiples of the flow's mean time between packets.
 const MAX_PACKET_GAPS: u64 = 3;
 
-/// Records with the same start that end and arrive this far apart are of different active timeouts.
-const MIN_PERIOD_MILLIS: u64 = 9000;
+/// Records with the same start that end and arrive less far apart may be of one slow export.
+const MIN_PERIOD_MILLIS: u64 = 25_000;
 
 /// The latest record of a flow.
 #[derive(Clone, Copy)]
@@ -68,6 +68,7 @@ impl DurationTable {
         arrival: Arrival,
         records: &mut [FlowRecord],
     ) {
+        exporter.measure_age_millis(arrival.unix_millis);
         for record in records {
             if let Some(stated_millis @ MIN_TRACKED_DURATION_MILLIS..) = record.duration_millis {
                 self.correct_duration(exporter, arrival, stated_millis, record);
@@ -112,6 +113,7 @@ impl DurationTable {
             let change = i8::from(is_reset) - i8::from(is_later_export);
             exporter.start_reset_balance = exporter.start_reset_balance.saturating_add(change);
         }
+        let exporter_age_millis = exporter.measure_age_millis(arrival_unix_millis);
         // Such records may also end at different times. A flow's own are a period apart, and
         // follow only a record at the active timeout of an exporter that keeps the start.
         let may_continue = |flow: &Flow| {
@@ -125,8 +127,10 @@ impl DurationTable {
                 <= MAX_EXPORT_DELAY_MILLIS + MAX_PACKET_GAPS * packet_gap_millis
         };
         // If the flow's earlier records are unknown, as after a restart, its `period_millis` is its age.
-        let is_first_period = |flow: &Flow, elapsed_millis| {
+        // With a period of `elapsed_millis`, this is its second record only if the exporter is that new.
+        let is_first_period = |flow: &Flow, elapsed_millis: u32| {
             !flow.is_repeated
+                && exporter_age_millis <= 2 * (u64::from(elapsed_millis) + MAX_EXPORT_DELAY_MILLIS)
                 && flow.period_millis > LONG_FLOW_MILLIS
                 && end_unix_millis >= flow.end_unix_millis.saturating_add(MIN_PERIOD_MILLIS)
                 && arrival_unix_millis >= flow.arrival_unix_millis.saturating_add(MIN_PERIOD_MILLIS)
@@ -141,7 +145,6 @@ impl DurationTable {
             });
         self.has_continuations |= is_later_export && stated_millis != duration_millis;
         let is_active = is_active_for(duration_millis);
-        let exporter_age_millis = exporter.measure_age_millis(arrival_unix_millis);
         record.predates_exporter =
             duration_millis < stated_millis && u64::from(stated_millis) > exporter_age_millis;
         record.duration_millis = Some(duration_millis);

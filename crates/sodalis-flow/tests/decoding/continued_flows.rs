@@ -59,7 +59,7 @@ fn parallel_record_of_another_class_of_service_is_no_continuation() {
 
 #[test]
 fn delta_of_a_flow_that_is_older_than_the_decoder_has_its_rate_from_the_second_record_on() {
-    for (timeout, age) in [(10, 80), (30, 90), (60, 120), (60, 540), (60, 86_400), (300, 900)] {
+    for (timeout, age) in [(30, 90), (60, 120), (60, 540), (60, 86_400), (300, 900)] {
         let mut decoder = TestDecoder::create_for_member();
         let durations = [age, age + timeout, age + 2 * timeout].map(|end| {
             list_rates(&decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 300, 0, end))))[0]
@@ -80,6 +80,28 @@ fn parallel_record_at_a_long_active_timeout_is_no_continuation() {
         let records =
             decoder.decode_at(arrival, &encode_flow(&create_fields(DELTA, 900_000, 0, end)));
         assert!(list_rates(&records)[0].1 >= first_end as u32, "end={end}, arrival={arrival}");
+    }
+}
+
+#[test]
+fn staggered_first_records_of_parallel_flows_keep_their_durations() {
+    // The exporter has been heard since `first_arrival`.
+    for (timeout, stagger, first_arrival) in
+        [(120, 10, 120), (120, 30, 0), (300, 40, 165), (300, 20, 300)]
+    {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder.decode_at(
+            first_arrival,
+            &encode_flow(&create_fields(DELTA, 1, first_arrival, first_arrival)),
+        );
+        for end in [timeout, timeout + stagger] {
+            let records =
+                decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 30_000, 0, end)));
+            assert!(
+                u64::from(list_rates(&records)[0].1) >= timeout,
+                "timeout={timeout}, end={end}"
+            );
+        }
     }
 }
 
