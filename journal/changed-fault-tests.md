@@ -118,3 +118,7 @@ These were weakened after they had failed. The [seal](bugs/slow-member-fails-loa
 
 `minority_of_the_members_cannot_hold_a_seal_until_the_epoch_fails` now expects the seal at 10 s instead of 12 and 13.9 s, which is stricter.
 `spoofed_flood_releases_only_real_sources` now expects `incomplete_reports` and `truncated` for 5M spoofed probes of unused space a second. An epoch has 50M of them and the tables hold 8.9M, and such evictions have set the mark since `7033a4ae`, before 0.4.1. It still requires the exact sources, and no mark for a flood of used space.
+`delta_of_a_flow_that_is_older_than_the_decoder…`, which is new in 0.4.1, lost its case of a 10 s timeout when [that rule was narrowed](bugs/restart-hides-two-exports.md), because the same records are those of two parallel flows.
+
+`restart_with_differences…` failed once on busy CPUs, because the restarted gateway of the same test process found its ledger locked. By the code, the API's detached threads can still hold the old ledger then; the failure was not repeated. A forked command cannot, because redb unlocks its file when it closes it.
+The tests' restart now waits until both databases are unlocked, as they are when a real process has ended. No assertion changed.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Bound;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,6 +11,8 @@ use std::sync::{Arc, Mutex};
 
 use ipnet::IpNet;
 use prometheus_client::registry::Registry;
+use redb::StorageBackend;
+use redb::backends::FileBackend;
 use serde_json::Value;
 use sodalis_collector::{Collector, CountSink};
 use sodalis_gateway::http::{ApiTokens, serve_api};
@@ -162,6 +165,7 @@ impl TestGateway {
             .then(|| self.gateway.get_clock().get_unix_millis());
         let history = self.keys.consortium.clone();
         drop(self);
+        wait_for_database_locks(&directory.path().join("data"));
         change(&directory.path().join("data"));
         Self::start_on_listener(directory, listener, settings, groups, stop_millis, Some(history))
     }
@@ -627,6 +631,18 @@ async fn start_tasks(
         tokio::spawn(async { match updates.await {} }),
     ];
     (gateway, views, intake, collector, tasks)
+}
+
+/// The API's detached threads can outlive a dropped gateway, and keep its databases open.
+fn wait_for_database_locks(data_directory: &Path) {
+    let paths = ["ledger/entries.redb", "events-v1.redb"].map(|name| data_directory.join(name));
+    for path in paths.into_iter().filter(|path| path.is_file()) {
+        let file = FileBackend::new(std::fs::File::options().write(true).open(path).unwrap());
+        wait_until("the previous gateway has released its database", || {
+            file.try_lock_range(Bound::Unbounded, Bound::Unbounded).unwrap().then_some(())
+        });
+        file.close().unwrap();
+    }
 }
 
 fn set_clock(gateway: &Gateway, unix_millis: u64) {
