@@ -59,7 +59,7 @@ Trying all combinations of old statements would be too slow, and adds nothing, b
 
 These four and 19,700 random walks took 270 CPU-seconds, so the default tests run smaller ones. Three views among four groups are covered only by the random walks.
 The model found no violation in the product. It also missed all five problems above, which concern timing, tolerated faults and keys.
-It caught each of the nine patches in `crates/sodalis-protocol/planted-bugs/`.
+It caught each of the first nine patches in `crates/sodalis-protocol/planted-bugs/`. It also catches the three that restore a rule of 0.4.0 under which the ledger stalled: `result-before-failure`, `suspension-without-end` and `checkpoint-needs-lost-operator`.
 
 ## A faulty group on real nodes
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Whenever a quorum of groups works, each epoch should have an entry within 30 s. This entry sorts the known exceptions into those that no protocol avoids, and those that are merely open.
+Whenever a quorum of groups works, each epoch should have an entry within 30 s. This entry shows for each known exception why it cannot.
 
 ## Cases that cannot be fixed
 
@@ -19,12 +19,22 @@ So a rule can only trade the wait against that loss. The [estimator](time-estima
 
 A gateway's clock error that matches an asymmetric delay gives the same timestamps as a right clock on a symmetric path. It delays no entry.
 
-## Cases that are open
+## Cases in which only the threshold can move
 
-| Case | What a fix needs | Expected failure |
-| --- | --- | --- |
-| The first results after an outage of a day | A failure that is signed beyond the window, on condition that no earlier entry records a version. That is a new statement, and needs the model check. | `first_epoch_after_a_long_outage_meets_the_result_deadline` |
-| [Nodes with a two-hundredth of their cores](bugs/starved-nodes.md) | Fewer round trips for a failure. Longer timeouts only move the limit, because the 10 s after the endorsement deadline must hold every round trip. | Two tests in `limits.rs` |
+No rule meets the deadline for every size of these faults. The size at which this release misses it is not shown to be the best, so each keeps its expected failure.
+
+**A long outage.** The ledger has one signed entry for each epoch, in order, and every earlier release verifies it that way. After an outage of `N` epochs, the first new entry therefore follows `N` others, which each group must sign and each gateway must verify.
+That work grows without a bound, and the 30 s do not. Release 0.3.0 needed 10.8 s after a day for the same reason.
+
+The window adds a stronger bound. Any entry may record a version that changes the keys from 16 epochs later on. So a group knows which signatures count for epoch `e + 16` only once epoch `e` is decided, which takes at least one round trip.
+`N` epochs thus need `N / 16` round trips in sequence: 10.8 s for a day at 20 ms, and over 30 s for three days. The window is what [keeps the history of versions from forking](versions-in-the-ledger.md).
+This release needs about three times that minimum. A failure that is signed on condition that no earlier entry records a version would avoid the round trips, but not the work for each entry. It needs a new feature level, and was not built.
+The expected failure is `first_epoch_after_a_long_outage_meets_the_result_deadline`.
+
+**[Starved nodes](bugs/starved-nodes.md).** A failed entry needs a chain of steps of which each waits for the previous one: an endorsement, a proposal, a prepare, a commit and an approval. Each step is durable on a majority of a group's voters before another group sees it, or a crash could make the group sign twice.
+Each step so needs at least three turns on a core: the leader receives, a follower stores, and the leader answers. A thread that shares its core with `n` busy ones can wait `3n` ms. With 1,000, those 15 turns can take 45 s, even if the groups gave up at the close.
+Such a group does not work. With 200, they can take 9 s of the 10 s after the endorsement deadline, and some runs miss the limit.
+An earlier deadline would move that threshold, but fail epochs that slow nodes now publish. The expected failures are in `limits.rs`.
 
 ## Cases that fail or delay epochs, but meet the deadline
 
