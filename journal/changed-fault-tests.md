@@ -83,10 +83,6 @@ An independent model read the tests that changed with these last fixes. It found
 
 | Test | What it no longer catches |
 | --- | --- |
-| `links_that_need_over_an_epoch…` | Five of six link rates may fail every epoch. No expected failure shows the demotions on full links. |
-| `uploads_that_outlast_the_maximum_seal_deadline…` and `backlog_that_outlasts_the_maximum_seal_deadline…` | They pass if every epoch fails, and ignore false partial marks. |
-| `loss_of_a_primary_during_long_uploads…` | It accepts two missing members in every epoch, although one omission in 36 runs was measured. |
-| `last_uploads_are_awaited_as_long_again…` | It now expects that one late member holds the seal for twice the majority's time, which can fail an epoch. |
 | `released_part_of_a_growing_botnet…` | Its limit was lowered from 85% to 75% before its first commit, after it had failed. |
 | `transition_model.rs` | It drops the snapshot of any failed listing, not only of an interrupted one of BIRD. |
 
@@ -112,7 +108,7 @@ These were weakened after they had failed. The [seal](bugs/slow-member-fails-loa
 | `uploads_that_outlast_the_maximum_seal_deadline…` | A timeout passes | A result with every member, at three rates instead of one |
 | `loss_of_a_primary_during_long_uploads…` | Two members may be missing | Every member. An extended test has 16 further seeds. |
 | `backlog_that_outlasts_the_maximum_seal_deadline…` | No result before the pause, and partial marks pass | No partial mark, and a complete third epoch after the load. **The result before the pause is an expected failure,** `first_epoch_under_an_excessive_load_is_published`. |
-| `last_uploads_are_awaited_as_long_again…` | One member holds the seal for twice the majority's time | That only after a failover, and 2 s without one |
+| `last_uploads_are_awaited_as_long_again…` | One member holds the seal for twice the majority's time | That only after a failover, and 2 s without one. **This is stricter for slow members, and weaker for healthy ones:** an upload that ends at 11 s beside a majority at 6 s is now left out. |
 | `slow_minority_beside_a_slow_majority…` | It had always allowed one failed epoch | None |
 | The starvation test in `limits.rs` | Any violation beside P8 passes | Only P8, as in 0.4.0, and a hundredth of the cores must pass. The strict demand at a two-hundredth and a thousandth is an expected failure. |
 
@@ -122,3 +118,5 @@ These were weakened after they had failed. The [seal](bugs/slow-member-fails-loa
 
 `restart_with_differences…` failed once on busy CPUs, because the restarted gateway of the same test process found its ledger locked. By the code, the API's detached threads can still hold the old ledger then; the failure was not repeated. A forked command cannot, because redb unlocks its file when it closes it.
 The tests' restart now waits until both databases are unlocked, as they are when a real process has ended. No assertion changed.
+An independent model read these changes, and found them as strict or stricter, except for the shorter wait in `last_uploads_are_awaited_as_long_again…`. It noted that the new expected failure passes if any one of its 16 seeds times out.
+`one_member_leaves_the_evaluation_half…` had not failed, but now covers only majorities of up to 10 s, because a general overload awaits every recent contributor.

@@ -15,7 +15,7 @@ The third holds whatever the seal does, because a group endorses an abort 20 s a
 | Evidence | Why no minority of the members can produce it | The group |
 | --- | --- | --- |
 | An outage of two groups | It concerns only the groups' reports. | Waits until a quorum has worked for 10 s, and then as after a failover |
-| Most started uploads are incomplete | It needs the majority. | Waits, and after 10 s aborts the next epoch |
+| Most started uploads are incomplete | It needs the majority. | Waits. After 10 s it aborts the next epoch, and awaits every recent contributor that is still uploading. |
 | A node has had standby copies in progress for over 250 ms | A link with enough capacity copies one member's shards sooner. | Counts that as an arrival |
 | A *failover*: a node, the leader or a group was lost since the close | Only the groups' probes count. | Waits as long again as most uploads took |
 
@@ -26,6 +26,8 @@ So the group waits until the next certificate is due at that rate, plus 2 s or a
 
 - **Any wait fails some epoch.** If the others' uploads and the evaluation take 19.9 s, a wait of 0.2 s for one member fails the epoch, and no wait leaves out a healthy member that is 0.2 s behind.
   Both runs look the same until the seal. The rule leaves the evaluation half of the remaining time.
+- **So one invariant must yield for a late member.** While most uploads end within 10 s, that is the first, beyond the pause above. If most need longer, it is the second: every second epoch fails anyway, and a result without a healthy member can show what it reported.
+  A member that two such failed epochs lack no longer counts as a recent contributor.
 - **A minority that keeps the majority's rate is a queue.** Nodes that complete one upload in each 100 ms look the same as members that deliver one in each 100 ms. The first invariant demands the wait.
   So `k` of `n` members can lengthen the others' time by the factor `n / (n - k)`, which is under 2.
 - **A failover beside slow members.** They look like members whose uploads are being repeated, and get the longer wait. One alone still leaves the evaluation half of the remaining time.
@@ -39,9 +41,11 @@ So the group waits until the next certificate is due at that rate, plus 2 s or a
 | Reserve twice the last evaluation's time | A new leader has no measurement, and an evaluation beside the next uploads takes 4 to 9 s instead of 0.8 s. Not built. |
 | The majority's rate alone | Built. At 70 Mbit/s, one of 8 seeds sealed 21 of 30 members: their shards had arrived, but the standby copies end in bursts that are 3 s apart. |
 | No longer wait after the 10 s that follow an outage | Built. With member links of 12 Mbit/s, 2 of 48 outages left out up to four members, whose repeated uploads shared their links with the next epoch's. |
+| The short pause also if most uploads need over 10 s | Built. An independent model limited the members' traffic to real nodes, but not the copies, and results lacked members. On that busy machine most of those had missed their slots, but in a rerun one had not. |
+| Half of the remaining time for the last members, whatever their rate | Built. With node links of 36 Mbit/s, three slow members of 12 then failed an epoch. |
 | A copy backlog only as a reason for the longer wait | Built. One of 15 losses of a primary left out one member, by 0.2 s. |
 
 ## Tests
 
 `seal_invariants.rs` in `sodalis-simulation` checks all three invariants. Its grid has both numbers of groups, loads on the members' and on the nodes' links, slow evaluations, up to five slow members of 12, and outages.
-`seal_arrivals.rs` in `sodalis-protocol` has the exact times.
+The simulation limits only whole machines, and its links are fair, so it cannot show how far TCP's losses spread the last uploads. That has not been measured on quiet machines. `seal_arrivals.rs` in `sodalis-protocol` has the exact times.

@@ -7,7 +7,7 @@
 - **Why one group gains nothing:** the quorum omits one group, so one silent group changes no wait. Among three groups, the extension ends once both others have sealed, because the manifest then has their seals.
 - **Rejected:** restarting only the 3 s deadline. After an outage, gateways retry up to 4 s apart. Also rejected: a clock that starts with the leadership, which would delay each ordinary change of leader.
 - **Cost:** if a member is really down, the epochs that close within 10 s of an outage wait for it until then, or fail. No format or message changes. A group that still runs 0.4.0 seals early, but every manifest has the union of three seals.
-- **Tests:** `sodalis-simulation/tests/outages.rs`. Its three short tests failed before the fix. The five extended ones end kills, pauses, cuts and isolations at 100 instants. They found [one further bug](short-outage-leaves-out-member.md). With its fix, all 2,000 runs passed; that was before the changes for [stragglers](recovered-straggler-stays-out.md).
+- **Tests:** `sodalis-simulation/tests/outages.rs`. Its three short tests failed before the fix. The five extended ones end kills, pauses, cuts and isolations at 100 instants. They found [one further bug](short-outage-leaves-out-member.md). With its fix, all 2,000 runs passed; so they did after the changes for [stragglers](recovered-straggler-stays-out.md) and the first for [slow members](slow-member-fails-loaded-epoch.md).
 
 ## Regression: one stopped gateway failed every epoch
 

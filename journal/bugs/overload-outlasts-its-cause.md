@@ -82,4 +82,15 @@ The finder's script ran on a busy machine, with a load average of 90 to 270, and
 | 80, three | Two epochs withheld without any member, then all fail, with 115 elections and 1,487 descriptors | Passes, with 5 elections. Only the first epoch of the pause fails. |
 
 Without the pause, 0.4.0 passed with 80 members and three busy loops. In both runs of the new code, descriptors and memory were within 2% of their earlier values 45 s after the pause. Threads had risen from 15 to at most 30.
-In the simulation, 2,000 members with the minimal layout had a result after 2.0 s. After a pause of all nodes for 16 s, every epoch had all of them, and the second to close afterwards took 2.0 s again. The old rules were not simulated at that size.
+
+## In the simulation, against release 0.4.0
+
+Four groups of three nodes ran with the minimal layout, and all nodes paused for 16 s. These are the epochs from the first that closed during the pause, as seconds to a result with all members. One seed each.
+
+| Members, CPU time of a message, competitors for a core | Release 0.4.0 | New code |
+| --- | --- | --- |
+| 70, 130 µs, 7 | Six failures in a row, three of them after over 30 s. Without the pause, every epoch had all members. | One failure, then 14.5, 7, 4, 4.5, 4 |
+| 2,000, 15 µs, none | Two epochs withheld without any member, then 2 | 20, 12, 4, 1.5, 2, 2, 2 |
+| 2,000, 18 µs, 1 | Two epochs withheld without any member, then 2.5, 2, 2.5 | One failure, then 12, 4, 2.5 |
+
+So the collapse needs long waits for a core, and not only many members. 2,000 members with such waits were not simulated, because one epoch takes two CPU-minutes.

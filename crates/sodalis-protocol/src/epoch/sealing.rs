@@ -20,6 +20,8 @@ use crate::{
 
 /// A member that missed this many seals without a timely upload between them is a straggler.
 const STRAGGLER_MISS_COUNT: usize = 2;
+/// A member counts as a recent contributor until this many failed epochs with most members have lacked it.
+const REFERENCE_EPOCH_COUNT: usize = 2;
 /// A new leader waits for `seal_deadline_ms` divided by this, while nodes repeat their `Accept`s.
 const NEW_LEADER_DELAY_DIVISOR: u64 = 10;
 /// Uploads are still arriving while their last event is younger than `seal_deadline_ms` divided by this, or
@@ -323,10 +325,12 @@ impl Planner<'_> {
         let is_majority_delayed = self.is_majority_delayed(epoch, &awaited, certified.len());
         arrivals.observe_majority(is_majority_delayed, elapsed_ms);
         // The last uploads can end together, after a pause that grows with the load. A member that misses
-        // the end of that wait does not count in the next epoch. One that a failed epoch lacks still does.
-        let has_reference = recent.iter().any(|it| it.uploaded.len() > certified.len() / 2);
-        let was_counted =
-            |name: &&Name| !has_reference || recent.iter().any(|it| it.uploaded.contains(*name));
+        // the end of that wait does not count in the next epoch.
+        let references = recent.iter().rev().filter(|it| it.uploaded.len() > certified.len() / 2);
+        let references = Vec::from_iter(references.take(REFERENCE_EPOCH_COUNT));
+        let was_counted = |name: &&Name| {
+            references.is_empty() || references.iter().any(|it| it.uploaded.contains(*name))
+        };
         let running_count = match elapsed_ms < arrivals.get_load_deadline_millis() {
             true => self.count_uploads(epoch, awaited.iter().copied().filter(was_counted)),
             false => 0,
@@ -342,6 +346,9 @@ impl Planner<'_> {
         let is_on_schedule = (arrivals.has_failover || self.keeps_majority_rate(epoch, arrivals))
             && (arrivals.has_failover && awaited.len() > 1
                 || elapsed_ms < arrivals.get_pause_limit_millis(timing.vote_deadline_ms));
+        // In a general overload, a result without a healthy member is worse than none.
+        let is_on_schedule = is_on_schedule
+            || running_count > 0 && arrivals.majority_millis >= timing.max_seal_deadline_ms;
         // Without a load, one member alone cannot prolong the wait.
         let expects_arrival = running_count > usize::from(!is_loaded) && is_on_schedule
             || self.expects_arrival(epoch, open, &awaited, arrivals);

@@ -204,6 +204,14 @@ fn last_uploads_are_awaited_as_long_again_as_most_have_taken_only_after_a_failov
 }
 
 #[test]
+fn last_uploads_are_awaited_until_the_epoch_fails_if_most_outlast_the_maximum_deadline() {
+    for (majority_ms, late_count) in [(10_500, 1), (15_000, 1), (15_000, 30)] {
+        let events = list_late_uploads(majority_ms, late_count, 19_900, 0);
+        assert_eq!(run_until_seal(GroupSet::FOUR, &events), (19_900, MEMBER_COUNT));
+    }
+}
+
+#[test]
 fn last_uploads_are_awaited_while_the_group_has_a_copy_backlog() {
     for late_count in [1, 30] {
         let mut events = list_late_uploads(6_000, late_count, 17_000, 0);
@@ -214,7 +222,7 @@ fn last_uploads_are_awaited_while_the_group_has_a_copy_backlog() {
 
 #[test]
 fn one_member_leaves_the_evaluation_half_of_the_time_that_the_others_have_left() {
-    for majority_ms in (3_000..19_000).step_by(1_000) {
+    for majority_ms in (3_000..=10_000).step_by(1_000) {
         let mut events = list_late_uploads(majority_ms, 1, 30_000, 0);
         let (offset_ms, _) = run_until_seal(GroupSet::FOUR, &events);
         let limit_ms =
