@@ -262,3 +262,11 @@ fn minority_of_the_members_cannot_hold_a_seal_until_the_epoch_fails() {
         assert_eq!(run_with_allowance(GroupSet::FOUR, &events, allowance_ms), expected);
     }
 }
+
+/// Known issue: the group cannot tell this member from one whose own link is slow.
+#[test]
+#[should_panic(expected = "the seal lacks a member")]
+fn upload_that_a_shared_link_delays_beyond_the_others_is_awaited() {
+    let (_, member_count) = run_until_seal(GroupSet::FOUR, &list_late_uploads(6_000, 1, 9_000, 0));
+    assert_eq!(member_count, MEMBER_COUNT, "the seal lacks a member");
+}
