@@ -22,7 +22,8 @@ pub struct Assignment {
     pub timing: Timing,
     /// If absent, no [`TrafficTotals`] are measured.
     pub watched_sources: Option<Arc<WatchedSources>>,
-    #[serde(default)]
+    /// A gateway of release 0.4.0 omits it.
+    #[serde(default = "ContactKey::create_untagged")]
     pub contact_key: ContactKey,
 }
 

@@ -177,9 +177,6 @@ pub struct Counts {
     pub(crate) anomalies: Anomalies,
     /// Tells quiet destinations from a feed that is down.
     pub(crate) has_records: bool,
-    /// Whether [`Self::subsample_floods`] has removed observations.
-    #[serde(default)]
-    pub(crate) is_subsampled: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -197,17 +194,29 @@ pub struct FamilyCounts<F: AddressFamily> {
     /// Those of `contacts` that are neither TCP nor QUIC, each with a bit for its kind.
     #[serde(default, with = "pod_bytes")]
     pub datagram_contacts: Vec<Unaligned<u32>>,
-    /// For those two lists: subsampling may have removed the contacts with fewer trailing zero bits.
+    /// Whether `contacts` are those of [`ContactKey::create_untagged`]. A collector of release 0.4.0 omits this field.
+    #[serde(default = "return_true")]
+    pub has_untagged_contacts: bool,
+    /// Whether subsampling has removed contacts from each of those two lists.
     #[serde(default)]
-    pub contact_sampling_bits: [u8; 2],
+    pub has_sampled_contacts: [bool; 2],
+    /// The [`get_prefix_bit`](super::subsampling::get_prefix_bit) of each destination with subsampled observations.
+    #[serde(default)]
+    pub subsampled_prefix_bits: u64,
+}
+
+fn return_true() -> bool {
+    true
 }
 
 impl<F: AddressFamily> FamilyCounts<F> {
     fn merge_counts(&mut self, other: Self) {
         self.contacts.extend(other.contacts);
         self.datagram_contacts.extend(other.datagram_contacts);
-        self.contact_sampling_bits =
-            [0, 1].map(|it| self.contact_sampling_bits[it].max(other.contact_sampling_bits[it]));
+        self.has_sampled_contacts =
+            [0, 1].map(|it| self.has_sampled_contacts[it] | other.has_sampled_contacts[it]);
+        self.has_untagged_contacts |= other.has_untagged_contacts;
+        self.subsampled_prefix_bits |= other.subsampled_prefix_bits;
         self.observations.extend(other.observations);
         self.connections.merge_records(other.connections);
         self.established_hosts.extend(other.established_hosts);
@@ -237,7 +246,9 @@ impl<F: AddressFamily> FamilyCounts<F> {
             },
             contacts: Vec::with_capacity(self.contacts.len() * 9 / 8),
             datagram_contacts: Vec::new(),
-            contact_sampling_bits: [0; 2],
+            has_untagged_contacts: false,
+            has_sampled_contacts: [false; 2],
+            subsampled_prefix_bits: 0,
             established_hosts: Vec::with_capacity(self.established_hosts.len() * 9 / 8),
         };
         mem::replace(self, next)
@@ -275,7 +286,6 @@ impl Counts {
         self.ipv6.merge_counts(other.ipv6);
         self.feed_runs.extend(other.feed_runs);
         self.has_records |= other.has_records;
-        self.is_subsampled |= other.is_subsampled;
         self.anomalies.merge_anomalies(other.anomalies);
     }
 
@@ -383,7 +393,7 @@ impl Counter {
     pub fn add_selected_records(&mut self, records: &[FlowRecord], omitted: &OmittedRecords) {
         let (has_omitted, key) = (omitted.totals.record_count > 0, self.ipv4.contact_key);
         omitted.tcp_sources.iter().for_each(|&source| self.counts.add_server(source, &key));
-        let Counts { ipv4, ipv6, feed_runs, anomalies, has_records, .. } = &mut self.counts;
+        let Counts { ipv4, ipv6, feed_runs, anomalies, has_records } = &mut self.counts;
         let old_counts = [ipv4.observations.len(), ipv6.observations.len()];
         *has_records |= has_omitted || !records.is_empty();
         self.call_count += 1;
@@ -438,11 +448,13 @@ impl Counter {
 
     /// Returns the counts of the records that were added since the previous call.
     pub fn take_counts(&mut self) -> Counts {
+        self.counts.ipv4.has_untagged_contacts = self.ipv4.contact_key.is_untagged;
+        self.counts.ipv6.has_untagged_contacts = self.ipv6.contact_key.is_untagged;
         let (ipv4, ipv6) = (self.counts.ipv4.take_counts(), self.counts.ipv6.take_counts());
         let anomalies = mem::take(&mut self.counts.anomalies);
         let feed_runs = mem::take(&mut self.counts.feed_runs);
         let has_records = mem::take(&mut self.counts.has_records);
-        Counts { ipv4, ipv6, feed_runs, anomalies, has_records, is_subsampled: false }
+        Counts { ipv4, ipv6, feed_runs, anomalies, has_records }
     }
 }
 

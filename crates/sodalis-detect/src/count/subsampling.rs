@@ -4,7 +4,7 @@
 //! interval. Their estimated rates stay the same. Other destinations keep all their records.
 //!
 //! What exempts a host has no rate, so its loss would list innocent hosts. It has shares of its own, and the
-//! detector learns which contacts may be missing.
+//! detector learns whether contacts are missing.
 
 use std::mem;
 use std::ops::Add;
@@ -79,14 +79,17 @@ impl Counts {
         credits: &mut SynCredits,
         rng: &mut impl Rng,
     ) -> bool {
-        let count_observations =
-            |it: &Self| it.ipv4.observations.len() + it.ipv6.observations.len();
-        let (old_byte_count, old_count) = (self.get_byte_count(), count_observations(self));
+        let old_byte_count = self.get_byte_count();
         subsample_family(&mut self.ipv4, &mut self.feed_runs, 0, divisors, credits, rng);
         subsample_family(&mut self.ipv6, &mut self.feed_runs, 1, divisors, credits, rng);
-        self.is_subsampled |= count_observations(self) < old_count;
         self.get_byte_count() < old_byte_count
     }
+}
+
+/// Returns the bit of the destination `prefix` in a set that may have false positives.
+pub(crate) fn get_prefix_bit(prefix: u64) -> u64 {
+    // A prime, so that prefixes with a regular stride differ.
+    1 << (prefix % 61)
 }
 
 /// Without one of its larger records, a session could look like a short connection.
@@ -135,6 +138,8 @@ fn subsample_family<F: AddressFamily>(
                     continue;
                 }
                 observation.sampled_packets = 1;
+                counts.subsampled_prefix_bits |=
+                    get_prefix_bit(get_prefix(observation.destination));
                 observation.sampling_interval =
                     observation.sampling_interval.saturating_mul(factor);
             }
@@ -171,31 +176,22 @@ fn subsample_family<F: AddressFamily>(
         connections.established_pairs.extend(pair.filter(|_| is_kept));
         is_kept
     });
-    let [bits, datagram_bits] = &mut counts.contact_sampling_bits;
-    *bits = subsample_contacts(&mut counts.contacts, unknown_factor, rng).max(*bits);
+    counts.has_sampled_contacts[0] |= subsample_contacts(&mut counts.contacts, unknown_factor, rng);
     let datagram_factor = exemptions.get_factor(DATAGRAM_PREFIX);
-    *datagram_bits =
-        subsample_contacts(&mut counts.datagram_contacts, datagram_factor, rng).max(*datagram_bits);
+    counts.has_sampled_contacts[1] |=
+        subsample_contacts(&mut counts.datagram_contacts, datagram_factor, rng);
 }
 
-/// Removes the duplicates, which costs nothing, and then as many others as `factor` still requires. Returns the
-/// trailing zero bits from which it has kept every contact.
-///
-/// That sample shows the detector which hosts are no contacts. A random one of the same size finds the frequent contacts.
-fn subsample_contacts(contacts: &mut Vec<Unaligned<u32>>, factor: u32, rng: &mut impl Rng) -> u8 {
+/// Removes the duplicates, which costs nothing, and then as many others as `factor` still requires. Returns whether
+/// it has removed any of those. The votes must not depend on their part, which would show the member's outbound rate.
+fn subsample_contacts(contacts: &mut Vec<Unaligned<u32>>, factor: u32, rng: &mut impl Rng) -> bool {
     if factor == 1 {
-        return 0;
+        return false;
     }
-    let (max_count, mut seen) = (contacts.len().div_ceil(factor as usize), HashSet::default());
+    let (max_count, mut seen) = (contacts.len() as f64 / f64::from(factor), HashSet::default());
     contacts.retain(|&Unaligned(contact)| seen.insert(contact));
-    if contacts.len() <= max_count {
-        return 0;
-    }
-    let divisor = (2 * contacts.len().div_ceil(max_count)).next_power_of_two() as u32;
-    contacts.retain(|&Unaligned(contact)| {
-        contact.is_multiple_of(divisor) || rng.random_ratio(1, divisor)
-    });
-    divisor.ilog2() as u8
+    contacts.retain(|_| rng.random_bool((max_count / seen.len() as f64).min(1.0)));
+    contacts.len() < seen.len()
 }
 
 /// Returns the factors of the classes, in the order of the fields of [`PerCountClass`].

@@ -24,7 +24,7 @@ use super::contact_key::{ContactKey, IS_SERVER};
 use super::row::{FloodRow, FlowKind};
 use super::watched_contacts::WatchedContacts;
 use crate::address::AddressFamily;
-use crate::count::counter::FamilyCounts;
+use crate::count::counter::{FamilyCounts, Unaligned};
 use crate::secret::{NoiseKey, Subkey};
 use crate::settings::{Rules, Structure};
 
@@ -172,24 +172,16 @@ struct Generation {
     sampling_bits: u32,
     /// All contacts, once `contacts` is a sample.
     filter: Option<ContactFilter>,
-    /// The highest [`FamilyCounts::contact_sampling_bits`] of its counts.
-    link_sampling_bits: u32,
 }
 
 impl Generation {
     fn covers_contact(&self, contact: u32) -> bool {
-        contact.trailing_zeros() >= self.sampling_bits && !self.may_have_missed_contact(contact)
-    }
-
-    /// Returns whether a collector may have withheld `contact`, which then neither a filter nor a watch has.
-    fn may_have_missed_contact(&self, contact: u32) -> bool {
-        contact.trailing_zeros() < self.link_sampling_bits
+        contact.trailing_zeros() >= self.sampling_bits
     }
 
     fn may_have_dropped_contact(&self, contact: u32) -> bool {
-        self.may_have_missed_contact(contact)
-            || !self.covers_contact(contact)
-                && self.filter.as_ref().is_none_or(|filter| filter.matches_contact(contact))
+        !self.covers_contact(contact)
+            && self.filter.as_ref().is_none_or(|filter| filter.matches_contact(contact))
     }
 
     #[inline]
@@ -204,7 +196,7 @@ impl Generation {
         if let Some(filter) = &mut self.filter {
             filter.add_contact(contact);
         }
-        if contact.trailing_zeros() >= self.sampling_bits {
+        if self.covers_contact(contact) {
             self.contacts.insert(contact);
         }
         while self.contacts.len() >= capacity {
@@ -214,8 +206,7 @@ impl Generation {
             }
             self.sampling_bits += 1;
             let contacts = mem::take(&mut self.contacts).into_iter();
-            self.contacts =
-                contacts.filter(|it| it.trailing_zeros() >= self.sampling_bits).collect();
+            self.contacts = contacts.filter(|&it| self.covers_contact(it)).collect();
         }
     }
 }
@@ -238,6 +229,8 @@ pub struct Contacts {
     age: u32,
     /// The closed epochs since a restart, or an outage of all outbound records, has lost contacts.
     restart_age: Option<u32>,
+    /// The closed epochs since each of [`FamilyCounts::has_sampled_contacts`].
+    subsampling_ages: [Option<u32>; 2],
     /// Whether the open epoch and the previous one have a contact from an outbound record.
     has_peers: [bool; 2],
     /// Whether the open epoch has a fault, and the epochs with such a contact since the last one without a fault.
@@ -263,27 +256,30 @@ impl Contacts {
                 rules,
             );
         };
-        for contact in counts.contacts.iter().map(|it| it.0) {
+        let (mut contacts, mut datagram_contacts) =
+            (&counts.contacts[..], &counts.datagram_contacts[..]);
+        let tagged_contacts;
+        if counts.has_untagged_contacts {
+            // Each may be that of a peer or of a server.
+            let tag_contact =
+                |it: &Unaligned<u32>| [it.0 >> 1, it.0 >> 1 | IS_SERVER].map(Unaligned);
+            tagged_contacts = Vec::from_iter(contacts.iter().flat_map(tag_contact));
+            (contacts, datagram_contacts) = (&tagged_contacts, &[]);
+        }
+        for contact in contacts.iter().map(|it| it.0) {
             self.has_peers[0] |= contact & IS_SERVER == 0;
             add_contact(if contact & IS_SERVER == 0 { Connection } else { Server }, contact);
         }
-        for tagged in counts.datagram_contacts.iter().map(|it| it.0) {
+        for tagged in datagram_contacts.iter().map(|it| it.0) {
             add_contact(
                 if tagged & IS_REQUEST == 0 { Datagram } else { Request },
                 tagged & !IS_REQUEST,
             );
         }
-        let [bits, datagram_bits] = counts.contact_sampling_bits.map(u32::from);
-        for (kind, bits) in [
-            (Server, bits),
-            (Connection, bits),
-            (Request, datagram_bits),
-            (Datagram, datagram_bits),
-        ] {
-            let known_bits = &mut self.tables[kind as usize][0].link_sampling_bits;
-            *known_bits = bits.max(*known_bits);
+        for (age, is_sampled) in self.subsampling_ages.iter_mut().zip(counts.has_sampled_contacts) {
+            *age = is_sampled.then_some(0).or(*age);
         }
-        self.watched.add_contacts(counts.contacts.iter().map(|it| it.0));
+        self.watched.add_contacts(contacts.iter().map(|it| it.0));
     }
 
     pub fn contains_contact(&self, contact: u32) -> bool {
@@ -352,20 +348,21 @@ impl Contacts {
         rules: &Rules,
         is_unknown: impl Fn(&Generation, u32) -> bool,
     ) -> bool {
-        let peer_tables = &self.tables[ContactKind::Connection as usize];
-        let is_watched = |contact| {
-            self.watched.covers_contact(contact, rules)
-                && !peer_tables.iter().any(|it| it.may_have_missed_contact(contact))
-        };
-        let is_uncovered = |kind: ContactKind, contact| {
-            self.tables[kind as usize].iter().any(|it| is_unknown(it, contact))
-                && !is_watched(contact)
-        };
-        let has_outbound_flows = peer_tables.iter().any(|it| !it.contacts.is_empty());
-        let precedes_restart = |age: u32| {
+        let precedes_age = |age: u32| {
             rows.iter().all(|row| row.get_span().oldest > age.saturating_mul(TICKS_PER_EPOCH))
         };
-        (has_outbound_flows && self.restart_age.is_some_and(precedes_restart))
+        // The requests for later answers have arrived. One epoch allows for their exports.
+        let is_subsampled = self
+            .subsampling_ages
+            .map(|age| age.is_some_and(|it| precedes_age(it.saturating_sub(1))));
+        let is_uncovered = |kind: ContactKind, contact| {
+            is_subsampled[usize::from(matches!(kind, ContactKind::Request | ContactKind::Datagram))]
+                || self.tables[kind as usize].iter().any(|it| is_unknown(it, contact))
+                    && !self.watched.covers_contact(contact, rules)
+        };
+        let peer_tables = &self.tables[ContactKind::Connection as usize];
+        let has_outbound_flows = peer_tables.iter().any(|it| !it.contacts.is_empty());
+        (has_outbound_flows && self.restart_age.is_some_and(precedes_age))
             || find_server_contact(rows, rules)
                 .is_some_and(|it| is_uncovered(ContactKind::Server, it))
             || rows.iter().all(|row| find_unknown_peer(row, rules, is_uncovered).is_some())
@@ -396,6 +393,7 @@ impl Contacts {
         self.faulty_peer_epoch_count *= u32::from(mem::take(&mut self.has_fault));
         self.has_peers = [false, self.has_peers[0]];
         self.restart_age = self.restart_age.map(|age| age.saturating_add(1));
+        self.subsampling_ages = self.subsampling_ages.map(|age| age.map(|it| it.saturating_add(1)));
         self.watched.open_epoch(rules);
         self.age += 1;
         if self.age >= rules.bucket_count {

@@ -70,9 +70,8 @@ impl FloodDetector {
         self.finish_close(rules);
         self.ipv4.contacts.add_contacts(&counts.ipv4, &self.ipv4.noise_key, rules);
         self.ipv6.contacts.add_contacts(&counts.ipv6, &self.ipv6.noise_key, rules);
-        if counts.is_subsampled {
-            (self.ipv4.subsampling_age, self.ipv6.subsampling_age) = (Some(0), Some(0));
-        }
+        self.ipv4.subsampled_prefix_bits[0] |= counts.ipv4.subsampled_prefix_bits;
+        self.ipv6.subsampled_prefix_bits[0] |= counts.ipv6.subsampled_prefix_bits;
         for (run, [ipv4, ipv6]) in list_run_ranges(&counts.feed_runs) {
             let warm_epoch_count =
                 if rules.has_baselines() { self.feeds.add_run(run, rules) } else { u32::MAX };

@@ -36,8 +36,8 @@ pub struct EpochContext<'a, F: AddressFamily> {
     pub surges: &'a Surges,
     pub contacts: &'a Contacts,
     pub excluded_hosts: &'a RangeSet<F::Host>,
-    /// Whether a collector has subsampled records of the flood window.
-    pub is_subsampled: bool,
+    /// The destinations whose records a collector has subsampled in the flood window.
+    pub subsampled_prefix_bits: u64,
     pub parallelism: Parallelism,
 }
 

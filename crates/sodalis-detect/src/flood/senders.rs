@@ -17,6 +17,7 @@ use super::tcp_clients::SegmentSurges;
 use super::traffic_key::TrafficKey;
 use super::usual_rates::History;
 use crate::address::AddressFamily;
+use crate::count::subsampling::get_prefix_bit;
 use crate::scan::noise::RaisedZones;
 
 /// A sender's connections carry data if one in this many of its packets shows that.
@@ -194,17 +195,21 @@ impl<F: AddressFamily> Senders<F> {
     }
 }
 
-/// Raises a known sender's usual rate to one sample of `rows` in an epoch. It was learned at a lower sampling
+/// Raises a known sender's usual rate to one subsampled sample of `rows` in an epoch. It was learned at a lower sampling
 /// interval, so two samples of an unchanged rate could otherwise exceed it many times.
 fn adapt_to_subsampling<F: AddressFamily>(
     history: History,
     rows: &[FloodRow<F>],
     context: &EpochContext<F>,
 ) -> History {
-    if !context.is_subsampled || history.packets == 0.0 {
+    if context.subsampled_prefix_bits == 0 || history.packets == 0.0 {
         return history;
     }
-    let sample_packets = rows.iter().map(|row| row.estimated_packets / row.samples.max(1.0));
+    let is_subsampled = |row: &&FloodRow<F>| {
+        context.subsampled_prefix_bits & get_prefix_bit(row.get_destination_prefix()) != 0
+    };
+    let sample_packets =
+        rows.iter().filter(is_subsampled).map(|row| row.estimated_packets / row.samples.max(1.0));
     History { packets: sample_packets.fold(history.packets, f32::max), ..history }
 }
 

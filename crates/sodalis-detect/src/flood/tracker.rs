@@ -54,8 +54,8 @@ pub struct FloodTracker<F: AddressFamily> {
     /// One element for each partition.
     postponed_rows: Vec<PostponedRows<F>>,
     pub contacts: Contacts,
-    /// The closes since a collector last subsampled observations.
-    pub subsampling_age: Option<u32>,
+    /// Those of the counts of each epoch in the flood window, from the open one on.
+    pub subsampled_prefix_bits: Vec<u64>,
     alerts: Alerts,
     region_levels: RegionLevels,
     running_floods: RunningFloods,
@@ -120,7 +120,7 @@ impl<F: AddressFamily> FloodTracker<F> {
                 .take(PARTITION_COUNT)
                 .collect(),
             contacts: Contacts::default(),
-            subsampling_age: None,
+            subsampled_prefix_bits: vec![0],
             alerts: Alerts::default(),
             region_levels: RegionLevels::default(),
             running_floods: RunningFloods::default(),
@@ -327,16 +327,14 @@ impl<F: AddressFamily> FloodTracker<F> {
             (&self.contacts, &self.excluded_hosts, &self.partitions);
         let row_count = if surges.by_key.is_empty() { 0 } else { self.shrinker.row_count };
         let parallelism = self.parallelism.limit_to_elements(row_count);
-        // Counts can precede the end of the previous close, which then adds one to their age.
-        let is_subsampled =
-            self.subsampling_age.is_some_and(|age| age <= rules.flood_window_epochs);
+        let subsampled_prefix_bits = self.subsampled_prefix_bits.iter().fold(0, |all, it| all | it);
         let context = EpochContext {
             epoch,
             rules,
             surges,
             contacts,
             excluded_hosts,
-            is_subsampled,
+            subsampled_prefix_bits,
             parallelism,
         };
         let selections = parallelism.map_tasks(partitions.iter(), |partition| {
@@ -439,7 +437,8 @@ impl<F: AddressFamily> FloodTracker<F> {
         };
         let surges = &last_surges;
         self.contacts.open_epoch(rules);
-        self.subsampling_age = self.subsampling_age.map(|age| age.saturating_add(1));
+        self.subsampled_prefix_bits.truncate(rules.flood_window_epochs as usize);
+        self.subsampled_prefix_bits.insert(0, 0);
         let held_count = self.count_held_votes();
         let max_held_count = rules.get_budget_bytes(Structure::HeldVotes) / HeldVotes::VOTE_BYTES;
         for partition in &mut self.partitions {

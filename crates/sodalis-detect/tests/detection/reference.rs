@@ -213,10 +213,14 @@ fn arbitrary_counts_do_not_panic() {
             (0..length).map(|_| *[0, 0x2a, 0xff, rng.random()].choose(&mut rng).unwrap()).collect()
         };
         let families = [[31, 33, 12, 4, 4, 4], [47, 49, 28, 8, 4, 4]].map(|sizes| {
-            let sampling_bits: [u8; 2] = draw_bytes(2).try_into().unwrap();
-            (sizes.map(|size| draw_bytes(size * 3000)), sampling_bits)
+            let prefix_bits = u64::from_le_bytes(draw_bytes(8).try_into().unwrap());
+            (
+                sizes.map(|size| draw_bytes(size * 3000)),
+                [seed % 2 == 1, seed % 3 == 1, seed % 5 == 1],
+                prefix_bits,
+            )
         });
-        let flags = [0u8, 0, 0, 1, seed as u8 % 2];
+        let flags = [0u8, 0, 0, 1];
         let encoded = postcard::to_stdvec(&(families, draw_bytes(16 * 3000), flags));
         let counts: Counts = postcard::from_bytes(&encoded.unwrap()).unwrap();
         let mut member = Member::with_memory_limit(4);

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::num::NonZeroU32;
 
 use rand::{Rng, SeedableRng};
-use sodalis_detect::{PerCountClass, SynCredits};
+use sodalis_detect::{ContactKey, PerCountClass, SynCredits};
 use sodalis_flow::FlowRecord;
 
 use crate::flood_traffic::{create_member, create_server_data, list_hosts};
@@ -78,9 +78,11 @@ impl FullLink {
             self.member.counter.set_arrival(1000 * u64::from(index));
             let records =
                 create_batch(index, &mut self.rng).into_iter().chain([create_server_data()]);
-            self.member.counter.add_records(&Vec::from_iter(
-                records.map(|it| FlowRecord { sampling_interval: NonZeroU32::new(1), ..it }),
-            ));
+            self.member.counter.add_records(&Vec::from_iter(records.map(|it| FlowRecord {
+                sampling_interval:
+                    it.sampling_interval.filter(|it| it.get() == 100).or(NonZeroU32::new(1)),
+                ..it
+            })));
             let (mut counts, divisors) = (
                 self.member.counter.take_counts(),
                 PerCountClass { scalable, probes: 1, exemptions },
@@ -209,4 +211,93 @@ fn subsampling_lists_no_client_of_the_flooded_prefix_and_hides_no_scanner() {
         let counts = ["45.", "44."].map(|prefix| count_hosts(&hosts, prefix));
         assert_eq!(counts, [0, 1], "is_tcp_flood={is_tcp_flood}");
     }
+}
+
+fn create_dns_requests(_: u8, rng: &mut SeededRng) -> Vec<FlowRecord> {
+    let create_record = |_| {
+        let server = [47, rng.random(), rng.random(), 1].into();
+        create_udp([198, 19, 0, 1].into(), server, (50_000, 53), 1, 70)
+    };
+    (0..3000).map(create_record).collect()
+}
+
+/// Returns the listed reflectors of a flood that begins `gap_count` epochs after requests were sampled by `divisor`.
+/// A resolver could have requested its answers.
+fn count_reflectors_after_sampled_requests(
+    reflector_count: u16,
+    divisor: usize,
+    gap_count: usize,
+) -> usize {
+    let mut link = FullLink::new();
+    link.end_warm_up(create_dns_requests);
+    link.run_epoch([1, divisor], create_dns_requests);
+    (0..gap_count).for_each(|_| _ = link.run_epoch([1, 1], create_dns_requests));
+    let hosts = link.run_epoch([1, 1], |index, rng| {
+        let mut records = create_dns_requests(index, rng);
+        for source in (0..reflector_count).map(|it| [46, it as u8, (it >> 8) as u8, 1].into()) {
+            let packets = 300_000 / u64::from(reflector_count);
+            records.push(create_answer(source, packets, rng.random_range(700..1100), rng));
+        }
+        records
+    });
+    count_hosts(&hosts, "46.")
+}
+
+#[test]
+fn sampled_requests_hide_no_later_reflection() {
+    assert_eq!(count_reflectors_after_sampled_requests(40, 16, 1), 40);
+}
+
+#[test]
+fn votes_do_not_show_by_how_much_requests_were_sampled() {
+    for reflector_count in [40, 400, 4000] {
+        let [light, heavy] =
+            [2, 128].map(|it| count_reflectors_after_sampled_requests(reflector_count, it, 0));
+        assert_eq!(light, heavy, "reflector_count={reflector_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "sampled requests hide a reflection")]
+fn sampled_requests_hide_no_concurrent_reflection() {
+    let count = count_reflectors_after_sampled_requests(40, 16, 0);
+    assert_eq!(count, 40, "sampled requests hide a reflection");
+}
+
+#[test]
+fn subsampling_of_one_prefix_hides_no_known_reflector_of_another() {
+    let create_answers = |size, rng: &mut SeededRng| {
+        let create_record = |index: u16| FlowRecord {
+            dst_addr: [198, 18, 10, 9].into(),
+            sampling_interval: NonZeroU32::new(100),
+            ..create_answer([45, index as u8, (index >> 8) as u8, 1].into(), 1, size, rng)
+        };
+        Vec::from_iter((0..1000).map(create_record))
+    };
+    let [whole_count, count] = [1, 4].map(|divisor| {
+        let mut link = FullLink::new();
+        link.end_warm_up(|_, _| Vec::new());
+        link.run_epoch([1, 1], |index, rng| {
+            Vec::from_iter(create_answers(700, rng).into_iter().filter(|_| index == 0))
+        });
+        let hosts = link.run_epoch([divisor, 1], |index, rng| {
+            let answers = create_answers(1400, rng).into_iter().filter(|_| index < 3);
+            create_reflection(rng).into_iter().chain(answers).collect()
+        });
+        count_hosts(&hosts, "45.")
+    });
+    assert_eq!([whole_count, count], [1000; 2]);
+}
+
+#[test]
+fn contacts_of_release_0_4_0_spare_the_servers_that_the_member_has_asked() {
+    let mut link = FullLink::new();
+    link.member.counter.set_contact_key(ContactKey::create_untagged());
+    link.end_warm_up(create_dns_requests);
+    let hosts = link.run_epoch([1, 1], |index, rng| {
+        let server = IpAddr::from([45, index, 0, 1]);
+        let request = create_udp(VICTIM.into(), server, (40_000, 53), 600, 70);
+        [vec![request, create_answer(server, 600, 1100, rng)], create_reflection(rng)].concat()
+    });
+    assert_eq!(["45.", "46."].map(|prefix| count_hosts(&hosts, prefix)), [0, REFLECTOR_COUNT]);
 }
