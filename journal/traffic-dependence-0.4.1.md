@@ -12,9 +12,9 @@ It read the diff of each crate's `src`, without unit tests and imports.
 | `aggregator`, `ledger`, `consensus`, `net`, `mpc`, `submitter`, `sketch`, `protocol` | The added and the removed ones |
 | `gateway`, `host`, `history`, `blocklist`, `collector`, `intake`, `flow`, `detect`, `sodalis` | The added ones, with two lines of context |
 
-It then read the added lines of the same crates from `be0565dd` to `cd517207`, in the same way. Three of those commits are its own fixes:
-`9ea2a881`, `6d803d7e` and `cd517207`.
-Another independent model read the first two. It found that the second made votes [show the member's outbound rate](bugs/subsampling-lists-innocents.md), which was then removed. Nobody else has read the third, or that correction.
+It then read the added lines of the same crates from `be0565dd` to `51b26492`, in the same way. Four of those commits are its own fixes:
+`9ea2a881`, `6d803d7e`, `cd517207` and `51b26492`.
+Another independent model read the first two. It found that the second made votes [show the member's outbound rate](bugs/subsampling-lists-innocents.md), which was then removed. Nobody else has read the last two.
 
 It did not read the checker, the simulation, the generator, the testbed or the replay, which no member runs in production. It wrote no new prober against the flood rules.
 

@@ -13,7 +13,7 @@
   1. Established records have a share of their own. Each SYN that is not sampled also saves its host's next two from sampling.
   2. At a destination that was subsampled in the flood window, a known sender's usual rate is at least one sample an epoch.
   3. Datagram contacts have a share of their own. The counts state whether a list was sampled. The detector then spares the suspects that could have been asked, until one has a record that began an epoch later, and marks the report incomplete.
-- **Undone:** Independent reviewers found two faults in the first version. It chose half of the contacts by hash, like a full table. That hid 40 of 40 reflectors for 160 s after the overload, and the number that a reflection needed showed the member's outbound rate to a factor of two. It also raised the usual rates at every destination, which could hide known reflectors elsewhere.
+- **Undone:** An independent reviewer found a fault in the first version. It chose half of the contacts by hash, like a full table. That hid 40 of 40 reflectors for 160 s after the overload, and the number that a reflection needed showed the member's outbound rate to a factor of two. It also raised the usual rates at every destination. No test has shown harm from that: `subsampling_of_one_prefix_hides_no_known_reflector_of_another` passes either way.
 - **Cost:** Up to 100,000 hosts of each family in a collector's table, and two small fields for each family in each batch. A known sender needs more samples to become a reflector on a full link. A gateway of 0.4.0 ignores the new fields.
 - **Limits:** A reflection of answers that a resolver could request gets no votes while requests are sampled; `sampled_requests_hide_no_concurrent_reflection` is expected to fail. A prober sees from that whether they are. A client still loses established records that precede its SYNs, or pass another collector, if a flood of TCP connections or segments hits its own server's prefix. DNS answers above 1,280 bytes are spared only by a contact that has arrived.
 - **Test:** `subsampling_lists_no_client_of_the_flooded_prefix_and_hides_no_scanner`, `subsampling_lists_no_steady_light_server` and `subsampling_lists_no_server_that_the_member_has_asked` in `sodalis-detect`.
