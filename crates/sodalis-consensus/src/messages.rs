@@ -37,7 +37,7 @@ declare_procedure!("raft.vote.v1", Control, RequestVote => VoteResponse<RaftType
 declare_procedure!("raft.install_snapshot.v1", Bulk, InstallSnapshot => SnapshotResponse<RaftTypes>);
 declare_procedure!("raft.transfer_leader.v1", Control, TransferLeaderRequest<RaftTypes> => TransferLeaderResponse<RaftTypes>);
 declare_procedure!("raft.query_log.v1", Control, QueryLog => LogReport);
-declare_procedure!("raft.join_rival_group.v1", Control, JoinRivalGroup => ());
+declare_procedure!("raft.yield_to_rival_group.v1", Control, YieldToRivalGroup => ());
 declare_procedure!("raft.execute.v1", Control, Command => CommandOutcome);
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +72,7 @@ pub struct LogReport {
 
 /// Names the voters of a second Raft group of the recipient's party, whose log is longer.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct JoinRivalGroup {
+pub struct YieldToRivalGroup {
     pub voters: BTreeSet<(Name, String)>,
 }
 

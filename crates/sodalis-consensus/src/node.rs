@@ -29,7 +29,7 @@ pub struct Node<S: StateMachine> {
     pub instance: Mutex<Option<Arc<RaftInstance<S>>>>,
     /// Whether this node has applied entries that its group has lost.
     pub is_log_obsolete: watch::Sender<bool>,
-    /// The voters of a second group of this party, from the decision to join it until this node has caught up.
+    /// The voters of a second group of this party to which this node must yield.
     pub rival_voters: watch::Sender<BTreeSet<(Name, String)>>,
     pub shutdown: CancellationToken,
 }
@@ -47,14 +47,6 @@ impl<S: StateMachine> Node<S> {
                 }),
             configured_voters: self.config.voters.keys().cloned().collect(),
         }
-    }
-
-    pub async fn look_up_voters(&self) -> BTreeSet<(Name, String)> {
-        let mut voters = self.rival_voters.borrow().clone();
-        if let Some(lookup) = &self.config.voter_lookup {
-            voters.extend(lookup().await);
-        }
-        voters
     }
 
     pub fn get_instance(&self) -> Result<Arc<RaftInstance<S>>, CallError> {

@@ -51,9 +51,7 @@ pub async fn recover_node<S: StateMachine>(
     // The leader that made this node discard its log, which may have been its only way to the group.
     let mut known_leader = None;
     // The nodes that only the other groups name as voters. Every later survey includes all of them.
-    let mut other_voters = BTreeMap::from_iter(
-        node.rival_voters.borrow().iter().map(|(name, it)| (NodeId(name.clone()), it.clone())),
-    );
+    let mut other_voters = BTreeMap::new();
     let start_time = Instant::now();
     discard_foreign_log(node, log_store).await?;
     loop {

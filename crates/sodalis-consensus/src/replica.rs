@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use openraft::vote::RaftLeaderId;
 use parking_lot::Mutex;
 use sodalis_base::Name;
@@ -21,7 +22,7 @@ use crate::messages::Command;
 use crate::network::Network;
 use crate::node::Node;
 use crate::pacing::Pacing;
-use crate::rival_group::merge_rival_group;
+use crate::rival_group::suspend_shorter_group;
 use crate::runner::run_instances;
 use crate::service::add_routes;
 use crate::storage::AppliedState;
@@ -156,13 +157,14 @@ impl<S: StateMachine> Replica<S> {
 
     /// Returns the voters that parties outside the group have last seen in it.
     pub async fn look_up_voters(&self) -> BTreeSet<(Name, String)> {
-        self.node.look_up_voters().await
+        let lookup = self.node.config.voter_lookup.as_ref().map(|lookup| lookup());
+        OptionFuture::from(lookup).await.unwrap_or_default()
     }
 
     /// If one of `candidates` leads a second Raft group of this party, the nodes with the shorter log
-    /// discard it and join the other group.
-    pub async fn merge_rival_group(&self, candidates: BTreeSet<(Name, String)>) {
-        merge_rival_group(&self.node, candidates).await;
+    /// stop until the other group has ended.
+    pub async fn suspend_shorter_group(&self, candidates: BTreeSet<(Name, String)>) {
+        suspend_shorter_group(&self.node, candidates).await;
     }
 
     /// Transfers the leadership, if this node has it, and stops the replica.

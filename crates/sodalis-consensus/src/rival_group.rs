@@ -1,15 +1,16 @@
-//! Merges two Raft groups that run for one party, as after former voters have started in a partition.
+//! Suspends one of two Raft groups that run for one party, as after former voters have started in a partition.
 //!
-//! The group with the shorter log restarts, and its recovery then joins the other. Terms cannot decide
-//! that, because the former voters have raised their incarnation at their start.
+//! Only the operator knows which is the right one: the longer log can also be that of machines which a restore
+//! has replaced. So the group with the shorter log keeps that log, and resumes once the other has ended.
 
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use sodalis_base::Name;
+use tokio::time::sleep;
 
 use crate::StateMachine;
-use crate::messages::{JoinRivalGroup, LogReport};
+use crate::messages::{LogReport, YieldToRivalGroup};
 use crate::node::Node;
 use crate::storage::LogSummary;
 use crate::types::NodeId;
@@ -33,6 +34,17 @@ fn find_own_log<S: StateMachine>(node: &Node<S>) -> Option<LogSummary> {
     node.status.borrow().is_caught_up.then_some(log)
 }
 
+async fn query_nodes<S: StateMachine>(
+    node: &Node<S>,
+    nodes: &BTreeSet<(Name, String)>,
+) -> Vec<LogReport> {
+    let timeout = node.config.timeouts.get_write_timeout();
+    let queries = nodes.iter().map(async |(name, address)| {
+        node.network.query_process(&NodeId(name.clone()), address, timeout).await
+    });
+    join_all(queries).await.into_iter().flatten().collect()
+}
+
 /// Returns the log of a leader among `candidates` that has a majority and none of this group's voters,
 /// and then this node's log, which is read later so that a delay cannot make it seem shorter.
 async fn find_rival_and_own_log<S: StateMachine>(
@@ -40,11 +52,7 @@ async fn find_rival_and_own_log<S: StateMachine>(
     candidates: BTreeSet<(Name, String)>,
 ) -> Option<(LogSummary, LogSummary)> {
     let own_voters = list_voters(&find_own_log(node)?);
-    let timeout = node.config.timeouts.get_write_timeout();
-    let queries = candidates.difference(&own_voters).map(async |(name, address)| {
-        node.network.query_process(&NodeId(name.clone()), address, timeout).await
-    });
-    let mut reports = join_all(queries).await.into_iter().flatten();
+    let mut reports = query_nodes(node, &(&candidates - &own_voters)).await.into_iter();
     let own_log = find_own_log(node)?;
     let is_rival = |report: &LogReport| {
         report.is_leader
@@ -54,8 +62,8 @@ async fn find_rival_and_own_log<S: StateMachine>(
     Some((reports.find(is_rival)?.log, own_log))
 }
 
-/// If one of `candidates` leads a second group, asks every node of the shorter log to join the other group.
-pub async fn merge_rival_group<S: StateMachine>(
+/// If one of `candidates` leads a second group, asks every node of the shorter log to yield.
+pub async fn suspend_shorter_group<S: StateMachine>(
     node: &Node<S>,
     candidates: BTreeSet<(Name, String)>,
 ) {
@@ -63,7 +71,7 @@ pub async fn merge_rival_group<S: StateMachine>(
     tracing::error!(rival_voters = ?list_voters(&rival_log), "a second Raft group runs for this party");
     let mut logs = [rival_log, own_log];
     logs.sort_by_key(get_length);
-    let request = JoinRivalGroup { voters: list_voters(&logs[1]) };
+    let request = YieldToRivalGroup { voters: list_voters(&logs[1]) };
     let calls = logs[0].membership.nodes().map(|(node_id, address)| {
         let timeout = node.config.timeouts.get_write_timeout() * 2;
         node.network.call_process(node_id, address, request.clone(), timeout)
@@ -72,11 +80,27 @@ pub async fn merge_rival_group<S: StateMachine>(
     join_all(calls).await;
 }
 
-/// Restarts the replica if the caller's claim of a second group with a longer log is true.
-pub async fn join_rival_group<S: StateMachine>(node: &Node<S>, request: JoinRivalGroup) {
+/// Stops the replica if the caller's claim of a second group with a longer log is true.
+pub async fn yield_to_rival_group<S: StateMachine>(node: &Node<S>, request: YieldToRivalGroup) {
     if let Some((rival_log, own_log)) = find_rival_and_own_log(node, request.voters).await
         && get_length(&rival_log) > get_length(&own_log)
     {
         node.rival_voters.send_replace(list_voters(&rival_log));
+    }
+}
+
+/// Returns once the group to which this node has yielded, if any, has had no majority in two polls.
+pub async fn wait_for_end_of_rival_group<S: StateMachine>(node: &Node<S>) {
+    let (voters, mut silent_poll_count) = (node.rival_voters.send_replace(BTreeSet::new()), 0);
+    while !voters.is_empty() && silent_poll_count < 2 {
+        sleep(node.config.timeouts.proposal).await;
+        silent_poll_count += 1;
+        if 2 * query_nodes(node, &voters).await.len() > voters.len() {
+            silent_poll_count = 0;
+            tracing::error!(
+                ?voters,
+                "a second Raft group runs for this party; stop one of the two"
+            );
+        }
     }
 }

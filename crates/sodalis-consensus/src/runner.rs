@@ -16,6 +16,7 @@ use crate::leader::submit_command;
 use crate::messages::Command;
 use crate::node::Node;
 use crate::recovery::recover_node;
+use crate::rival_group::wait_for_end_of_rival_group;
 use crate::storage::{LogStore, StateStore};
 use crate::succession::list_followers;
 use crate::survey::survey_voters;
@@ -78,6 +79,7 @@ async fn run_instance<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
 ) -> Result<Infallible, InstanceError> {
+    wait_for_end_of_rival_group(node).await;
     let min_candidate_log_id = recover_node(node, log_store).await?;
     let raft = Raft::new(
         node.config.get_node_id(),
@@ -140,10 +142,6 @@ impl<S: StateMachine> RaftInstance<S> {
         let join = Command::Join { node_id: node.config.get_node_id(), address, has_log: true };
         let log_id = submit_command(node, join, &mut None).await.map_err(InstanceError::Refused)?;
         node.applied.wait_until_applied(&log_id).await;
-        node.rival_voters.send_if_modified(|voters| {
-            voters.clear();
-            false
-        });
         node.status.send_modify(|status| status.is_caught_up = true);
         tracing::info!(log_index = log_id.index, "the replica has caught up");
         Ok(())

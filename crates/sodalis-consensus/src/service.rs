@@ -14,7 +14,7 @@ use crate::StateMachine;
 use crate::leader::execute_command;
 use crate::messages::{Addressed, InstallSnapshot, LogReport, QueryLog, RequestVote};
 use crate::node::Node;
-use crate::rival_group::join_rival_group;
+use crate::rival_group::yield_to_rival_group;
 use crate::storage::LogStore;
 use crate::types::{LogId, RaftTypes, Vote};
 
@@ -25,7 +25,7 @@ pub fn add_routes<S: StateMachine>(router: &mut Router, node: &Arc<Node<S>>) {
     add_route(router, node, transfer_leader);
     add_route(router, node, query_log);
     add_route(router, node, |node, request| async move {
-        join_rival_group(&node, request).await;
+        yield_to_rival_group(&node, request).await;
         Ok(())
     });
     add_route(router, node, |node, command| async move { execute_command(&node, command).await });

@@ -131,6 +131,7 @@ pub async fn survey_voters<S: StateMachine>(
 }
 
 /// What [`ReplicaConfig::voter_lookup`](crate::ReplicaConfig::voter_lookup) adds to a survey.
+#[derive(Default)]
 pub struct OtherVoters {
     /// A leader with a majority, and the voters with a log that the survey lacks.
     pub running: Vec<(NodeId, String)>,
@@ -139,8 +140,8 @@ pub struct OtherVoters {
 }
 
 pub async fn look_up_voters<S: StateMachine>(node: &Node<S>, survey: &Survey) -> OtherVoters {
-    let voters = node.look_up_voters().await;
-    let voters = Vec::from_iter(voters.into_iter().map(|(name, it)| (NodeId(name), it)));
+    let Some(lookup) = &node.config.voter_lookup else { return OtherVoters::default() };
+    let voters = Vec::from_iter(lookup().await.into_iter().map(|(name, it)| (NodeId(name), it)));
     let is_missing = |node_id: &NodeId| !survey.reports.contains_key(node_id);
     let is_any_missing = voters.iter().any(|(node_id, _)| is_missing(node_id));
     let queries = voters.into_iter().map(|(node_id, address)| async move {

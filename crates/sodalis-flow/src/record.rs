@@ -10,7 +10,6 @@ pub mod protocol {
     pub const ICMP: u8 = 1;
     pub const TCP: u8 = 6;
     pub const UDP: u8 = 17;
-    pub const IPV6_FRAGMENT: u8 = 44;
     pub const ICMPV6: u8 = 58;
 }
 
@@ -152,14 +151,13 @@ impl FlowRecord {
     }
 
     /// Returns whether this is a non-first fragment. Most exporters state no fragment offset, and
-    /// export a UDP fragment with both ports 0. For IPv6, some state no protocol, or the fragment header.
+    /// export a UDP fragment with both ports 0. For IPv6, softflowd states protocol 0.
     #[inline]
     pub fn is_fragment(&self) -> bool {
         self.is_later_fragment
             || (self.protocol == Some(protocol::UDP)
                 && (self.src_port, self.dst_port) == (Some(0), Some(0)))
-            || (matches!(self.protocol, Some(0 | protocol::IPV6_FRAGMENT))
-                && self.src_addr.is_ipv6())
+            || (self.protocol == Some(0) && self.src_addr.is_ipv6())
     }
 
     /// Returns the source and destination port of TCP or UDP, unless this is a fragment.

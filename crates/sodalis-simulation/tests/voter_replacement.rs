@@ -192,8 +192,9 @@ fn wiped_former_voters_that_boot_with_their_successors_join_them() {
     }
 }
 
+/// This harness has no rosters, so the test makes the call of a leader whose roster conflicts.
 #[test]
-fn former_voters_that_start_in_a_partition_join_their_successors_afterwards() {
+fn former_voters_that_start_in_a_partition_yield_for_as_long_as_the_longer_log_runs() {
     check_seeds(async |world| {
         let group = RaftGroup::new(&world, 3, 0);
         group.check_recovery().await;
@@ -216,14 +217,17 @@ fn former_voters_that_start_in_a_partition_join_their_successors_afterwards() {
         let replica = group.get_replica(0).unwrap();
         let (term, candidates) =
             (replica.get_status().term, map_addresses(&["former1", "former2", "former3"]));
-        replica.merge_rival_group(candidates.into_iter().collect()).await;
-        sleep(Duration::from_secs(10)).await;
-        let status = replica.get_status();
-        assert_eq!(status.members.len(), 6, "two Raft groups run");
-        assert!(former_voters.iter().all(|machine| machine.is_ready()));
-        assert!(group.machines.iter().all(|machine| status.is_voter(&machine.identity.name)));
-        assert_eq!(status.term, term, "the merge has disturbed the successors");
+        replica.suspend_shorter_group(candidates.into_iter().collect()).await;
+        sleep(Duration::from_secs(1)).await;
+        let is_any_ready = || former_voters.iter().any(|machine| machine.is_ready());
+        let duration = world.wait_until(Duration::from_secs(120), is_any_ready).await;
+        assert_eq!(duration, None, "two Raft groups run");
+        assert_eq!(replica.get_status().term, term, "the successors were disturbed");
         assert!(group.propose_record(0).await);
+
+        drop(replica);
+        group.machines.iter().for_each(|machine| machine.cut_power());
+        wait_until_ready(&world, &former_voters, 20).await;
     });
 }
 

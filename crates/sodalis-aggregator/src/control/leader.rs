@@ -52,7 +52,7 @@ pub async fn lead_group(
             _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             () = hand_over_if_unusable(&context) => {}
             () = send_statement_sets(&context, statement_set.subscribe(), &conflicts, &conflict_notifier) => {}
-            () = merge_rival_groups(&context, &conflict_notifier) => {}
+            () = suspend_rival_groups(&context, &conflict_notifier) => {}
             () = adopt_stored_entries(&context) => {}
             () = collect_signatures(&context) => {}
             () = refill.refill_after_restarts(&context, &collected_fence) => {}
@@ -62,10 +62,10 @@ pub async fn lead_group(
 }
 
 /// Another group that keeps a different roster of this one may have it from a second Raft group.
-async fn merge_rival_groups(context: &NodeContext, conflict_notifier: &Notify) {
+async fn suspend_rival_groups(context: &NodeContext, conflict_notifier: &Notify) {
     loop {
         conflict_notifier.notified().await;
-        context.replica.merge_rival_group(context.replica.look_up_voters().await).await;
+        context.replica.suspend_shorter_group(context.replica.look_up_voters().await).await;
         sleep(MIN_ROSTER_RENEWAL_INTERVAL).await;
     }
 }

@@ -60,7 +60,7 @@ fn few_new_tunnels_that_fragment_are_not_listed() {
 #[test]
 fn ipv6_tunnels_whose_later_fragments_have_no_protocol_are_not_listed() {
     // Protocol 253 is the control.
-    for (protocol, expected) in [(0, 0), (44, 0), (253, 8)] {
+    for (protocol, expected) in [(0, 0), (253, 8)] {
         let records = (0..8).flat_map(|index| {
             let source = parse_address(&format!("2a0{index}:1:1::1"));
             let destination = parse_address("2001:db8:100::10");

@@ -95,6 +95,7 @@ impl<'a> IpPacket<'a> {
     fn skip_extension_header(&mut self) -> Option<()> {
         const HOP_BY_HOP: u8 = 0;
         const ROUTING: u8 = 43;
+        const FRAGMENT: u8 = 44;
         const AUTHENTICATION: u8 = 51;
         const DESTINATION_OPTIONS: u8 = 60;
 
@@ -103,7 +104,7 @@ impl<'a> IpPacket<'a> {
         let header_length = match self.protocol {
             HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,
             AUTHENTICATION => (usize::from(length) + 2) * 4,
-            protocol::IPV6_FRAGMENT => {
+            FRAGMENT => {
                 let offset_and_flags = cursor.read_u16()?;
                 self.fragment = Fragment {
                     identification: cursor.read_u32()?,

@@ -66,7 +66,7 @@ const NODE_METHODS: &[(&str, &[&str])] = &[
     ("raft.append.v1", OWN_GROUP),
     ("raft.execute.v1", OWN_GROUP),
     ("raft.install_snapshot.v1", OWN_GROUP),
-    ("raft.join_rival_group.v1", OWN_GROUP),
+    ("raft.yield_to_rival_group.v1", OWN_GROUP),
     ("raft.query_log.v1", OWN_GROUP),
     ("raft.transfer_leader.v1", OWN_GROUP),
     ("raft.vote.v1", OWN_GROUP),

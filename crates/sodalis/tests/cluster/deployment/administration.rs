@@ -157,7 +157,7 @@ fn group_is_found_at_its_new_voters_by_commands_and_by_its_wiped_former_voters()
 }
 
 #[test]
-fn former_voters_that_start_during_a_pause_of_their_successors_merge_with_them() {
+fn one_of_two_raft_groups_yields_until_the_operator_stops_the_other() {
     let _permit = acquire_cluster_permit();
     let mut deployment = replace_all_voters();
     let operator = deployment.operators[0];
@@ -168,7 +168,16 @@ fn former_voters_that_start_during_a_pause_of_their_successors_merge_with_them()
     (1..=3).for_each(|number| deployment.start_node(operator, number));
     (1..=3).for_each(|number| deployment.wait_for_node(operator, number));
     signal_successors(&deployment, Signal::SIGCONT);
-    list_nodes(&deployment, operator, &|it| it.matches(" live").count() == 6);
+    // Either log can be the longer one.
+    wait_until("the nodes of one group yield", || {
+        let has_yielded = |number| {
+            let path = deployment.guide.get_path(&format!("first/a{number}/log"));
+            fs::read_to_string(path).unwrap().contains("stop one of the two")
+        };
+        ((1..=3).all(has_yielded) || (4..=6).all(has_yielded)).then_some(())
+    });
+    deployment.kill_group(operator);
+    list_nodes(&deployment, operator, &|it| it.contains("leader") && it.contains("a4"));
     deployment.wait_for_healthy_groups();
     deployment.wait_for_all_members(deployment.get_current_epoch());
 }
