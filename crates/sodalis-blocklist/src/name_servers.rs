@@ -57,7 +57,7 @@ pub fn parse_root_zone(text: &str) -> Result<Vec<IpNet>, RootZoneError> {
     let (mut addresses, mut owner, mut has_tld_server) = (Vec::new(), "", false);
     // Each NSEC record names the owner of the next, and the last one names the root.
     let (mut nsec_owners, mut next_names) = (BTreeSet::from([".".to_owned()]), BTreeSet::new());
-    for (line, line_number) in text.lines().zip(1..) {
+    for (line, line_number) in text.lines().zip(1..).filter(|(line, _)| !line.starts_with('$')) {
         let record = line.split(';').next().unwrap_or_default();
         let has_owner = !record.starts_with(char::is_whitespace);
         owner = record.split_whitespace().next().filter(|_| has_owner).unwrap_or(owner);
@@ -139,8 +139,9 @@ mod tests {
     fn root_hints_and_an_incomplete_zone_are_refused() {
         let hints = ". NS A.ROOT-SERVERS.NET.\nA.ROOT-SERVERS.NET. 3600000 A 198.41.0.4\n";
         assert_eq!(parse_root_zone(hints), Err(RootZoneError::RootHints));
-        let start =
-            format!("{hints}. NSEC aaa. NS\naaa. NS a\n  NSEC zw. NS\na.nic.aaa. A 11.0.0.53\n");
+        let start = format!(
+            "{hints}. NSEC aaa. NS\naaa. NS a\n$TTL 86400\n  NSEC zw. NS\na.nic.aaa. A 11.0.0.53\n"
+        );
         let expected = RootZoneError::Truncated { next_name: "zw.".to_owned() };
         assert_eq!(parse_root_zone(&start), Err(expected));
         assert_eq!(parse_root_zone(&(start + "ZW NSEC . NS")).map(|it| it.len()), Ok(2));

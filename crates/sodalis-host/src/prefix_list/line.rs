@@ -11,7 +11,7 @@ const MIN_MASK_LENGTH: u8 = 8;
 #[derive(Default)]
 pub struct Line {
     pub prefixes: Vec<IpNet>,
-    /// The addresses that have no length, mask or range.
+    /// The addresses that have no length, mask or range, and that no prefix of this line covers.
     pub hosts: Vec<IpAddr>,
     /// The first word that is no part of an entry.
     pub first_description: Option<String>,
@@ -94,6 +94,7 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
         line.has_numbered_address = !numbers.is_empty();
         line.possible_network = numbers.into_iter().find_map(|it| find_network(address, it));
     }
+    addresses.retain(|address| !line.prefixes.iter().any(|prefix| prefix.contains(address)));
     let convert_entry = |entry| match entry {
         Entry::Address(address) => vec![address.into()],
         Entry::Prefixes(prefixes) => prefixes,
@@ -164,11 +165,12 @@ fn is_network_range(first: IpAddr, last: IpAddr) -> bool {
     })
 }
 
-/// Returns whether `address` is the first or last of a /24, or the first of a /64.
+/// Returns whether `address` is the first or last of a /24, or the first of a /64. An IPv6 mask looks like a
+/// multicast address, and is neither.
 pub fn is_network_bound(address: IpAddr) -> bool {
     match address {
         IpAddr::V4(address) => matches!(address.octets()[3], 0 | 255),
-        IpAddr::V6(address) => address.to_bits() as u64 == 0,
+        IpAddr::V6(address) => address.to_bits() as u64 == 0 && !address.is_multicast(),
     }
 }
 

@@ -4,7 +4,9 @@ mod line;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::io::Read;
+use std::iter::successors;
 use std::net::IpAddr;
 use std::path::Path;
 
@@ -72,7 +74,7 @@ fn parse_prefix_list(bytes: &[u8], kind: ListKind) -> anyhow::Result<Vec<IpNet>>
     list.check_separate_lengths()?;
     // A plain list has no other text that could be a length.
     if kind == ListKind::Annotated {
-        list.check_hosts()?;
+        list.check_hosts(&text)?;
     }
     Ok(list.prefixes)
 }
@@ -81,15 +83,18 @@ fn describe_line(number: usize, text: &str) -> String {
     format!("line {number}, {:?}", String::from_iter(text.chars().take(MAX_QUOTED_LENGTH)))
 }
 
+fn describe_occurrence(document: &str, text: &str) -> String {
+    let preceding = &document[..document.find(text).unwrap_or(0)];
+    describe_line(preceding.matches('\n').count() + 1, text)
+}
+
 #[derive(Default)]
 struct List {
     prefixes: Vec<IpNet>,
     has_title: bool,
     has_range_header: bool,
-    host_count: usize,
-    /// The hosts that are the first or last address of a network, and the line of the first one.
-    network_bound_count: usize,
-    first_network_bound: Option<String>,
+    /// The hosts that are the first or last address of a network.
+    network_bounds: Vec<IpAddr>,
     /// The lines that have an address without a length, and a number.
     numbered_line_count: usize,
     /// Those whose number can be the length or size of a network at that address.
@@ -103,7 +108,7 @@ impl List {
         &mut self,
         text: &str,
         kind: ListKind,
-        describe_line: impl Fn() -> String,
+        describe_line: impl FnOnce() -> String,
     ) -> anyhow::Result<()> {
         let start = text.trim_start();
         let is_comment = start.starts_with("//") || (start.starts_with(';') && !is_row(start));
@@ -130,19 +135,16 @@ impl List {
             }
         }
         ensure!(
-            !self.has_range_header || line.hosts.len() < 2,
+            !self.has_range_header
+                || !line.hosts.windows(2).any(|it| it[0].is_ipv4() == it[1].is_ipv4()),
             "the header names a range; write FIRST-LAST in one cell"
         );
         self.add_line(line, describe_line);
         Ok(())
     }
 
-    fn add_line(&mut self, line: Line, describe_line: impl Fn() -> String) {
-        self.host_count += line.hosts.len();
-        for _ in line.hosts.into_iter().filter(|&host| is_network_bound(host)) {
-            self.network_bound_count += 1;
-            self.first_network_bound.get_or_insert_with(&describe_line);
-        }
+    fn add_line(&mut self, line: Line, describe_line: impl FnOnce() -> String) {
+        self.network_bounds.extend(line.hosts.into_iter().filter(|&host| is_network_bound(host)));
         self.prefixes.extend(line.prefixes);
         self.numbered_line_count += usize::from(line.has_numbered_address);
         if let Some(network) = line.possible_network {
@@ -163,17 +165,21 @@ impl List {
         }
     }
 
-    /// Few hosts have the first or last address of a network. If most do, the file states their lengths
-    /// or ranges in a form that this reader does not know.
-    fn check_hosts(&self) -> anyhow::Result<()> {
-        match &self.first_network_bound {
-            Some(line) if 2 * self.network_bound_count > self.host_count => {
-                bail!(
-                    "{line}: its address may be a host or a part of a network; write ADDRESS/LENGTH"
-                )
-            }
-            _ => Ok(()),
-        }
+    /// Few hosts have the first or last address of a network. If most entries do, and no other entry covers
+    /// them, `document` states their lengths or ranges in a form that this reader does not know.
+    fn check_hosts(&self, document: &str) -> anyhow::Result<()> {
+        let networks = self.prefixes.iter().filter(|it| it.prefix_len() < it.max_prefix_len());
+        let networks = BTreeSet::from_iter(networks.map(IpNet::trunc));
+        let is_covered = |host: IpAddr| {
+            successors(Some(IpNet::from(host)), IpNet::supernet).any(|it| networks.contains(&it))
+        };
+        let hosts = Vec::from_iter(self.network_bounds.iter().filter(|&&host| !is_covered(host)));
+        ensure!(
+            2 * hosts.len() <= self.prefixes.len(),
+            "{}: it may be a host or a part of a network; write ADDRESS/LENGTH",
+            describe_occurrence(document, &hosts[0].to_string())
+        );
+        Ok(())
     }
 
     /// An object's own fields form one line, because they may be the parts of one network.
@@ -225,10 +231,7 @@ impl List {
         strings.retain(|text| is_mistyped_entry(text) || line::is_entry(text));
         let Some(&first) = strings.first() else { return Ok(()) };
         strings.extend(numbers.iter().map(String::as_str));
-        let describe_line = || {
-            let preceding = &document[..document.find(first).unwrap_or(0)];
-            describe_line(preceding.matches('\n').count() + 1, first)
-        };
+        let describe_line = || describe_occurrence(document, first);
         self.add_line(parse_line(&strings.join(",")).with_context(describe_line)?, describe_line);
         Ok(())
     }
