@@ -120,3 +120,5 @@ These were weakened after they had failed. The [seal](bugs/slow-member-fails-loa
 The tests' restart now waits until both databases are unlocked, as they are when a real process has ended. No assertion changed.
 An independent model read these changes, and found them as strict or stricter, except for the shorter wait in `last_uploads_are_awaited_as_long_again…`. It noted that the new expected failure passes if any one of its 16 seeds times out.
 `one_member_leaves_the_evaluation_half…` had not failed, but now covers only majorities of up to 10 s, because a general overload awaits every recent contributor.
+
+The runner now ends a test of the `cpu-bound` profile after 30 minutes instead of 10. Two of them, which do not read the real time, had exceeded that while the host withheld 45% of the CPU time and other work shared the rest.
