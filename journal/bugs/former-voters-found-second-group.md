@@ -15,6 +15,7 @@
 - **Cause:** only a start looked for other voters.
 - **Fix:** the two leaders outbid each other's rosters. A leader that learns of such a conflict looks up the voters that the other groups know. If one of those leads a group without any of its own voters, it asks all nodes of the shorter log to yield. Each checks that claim itself, stops its replica, and restarts it once the other group has had no majority in two polls.
 - **Failed attempt:** the first fix made those nodes discard their logs and join the other group. An independent model restored a cut-off group on other machines. The stale group had the longer log, so the restored nodes became its learners, and no voter was left when the operator stopped it.
+- **An older path to the same loss:** successors whose files still named the former voters took a leader among those for proof of their own removal, if its term was higher, and discarded their logs. The test on real processes showed that in two runs. A leader that shares no voter with most of a node's own voters no longer counts.
 - **Rejected:** comparing terms, because former voters raise their incarnation at their start and would always win. A periodic lookup on every node, because the other groups keep one of the two rosters most of the time.
 - **Cost:** the new call `raft.yield_to_rival_group.v1`, which a node of 0.4.0 refuses, and at most one lookup a second while a leader's roster conflicts. If the wrong group has the longer log, the party is down for about 10 s after its stop. While the split lasts, no fix is possible: it looks like the loss of the successors.
 - **Test:** `one_of_two_raft_groups_yields_until_the_operator_stops_the_other` on real processes, and `former_voters_that_start_in_a_partition_yield_for_as_long_as_the_longer_log_runs`. The second replaces an expected failure. Its harness has no rosters, so it makes the leader's call itself, and it first makes the successors' log the longer one.

@@ -43,7 +43,20 @@ impl Survey {
             *is_leader
                 && log.last_log_id > own_log.last_log_id
                 && log.membership.get_node(&self.own_id).is_none_or(|it| it != own_address)
+                && !self.is_rival_log(log)
         })
+    }
+
+    /// Returns whether most of this node's voters have none of the voters of `log`, which is then a
+    /// [second group's](crate::rival_group).
+    fn is_rival_log(&self, log: &LogSummary) -> bool {
+        let rival_voters = BTreeSet::from_iter(log.membership.voter_ids());
+        let is_unrelated = |LogReport { log, .. }: &LogReport| {
+            log.last_log_id.is_some()
+                && log.membership.voter_ids().all(|voter| !rival_voters.contains(&voter))
+        };
+        let voter_sets = self.reports[&self.own_id].log.membership.get_joint_config();
+        voter_sets.iter().any(|voters| self.is_true_of_most(voters, is_unrelated))
     }
 
     /// Returns the voters, and the holder of the highest vote, which may still lead after it has
