@@ -122,3 +122,5 @@ An independent model read these changes, and found them as strict or stricter, e
 `one_member_leaves_the_evaluation_half…` had not failed, but now covers only majorities of up to 10 s, because a general overload awaits every recent contributor.
 
 The runner now ends a test of the `cpu-bound` profile after 30 minutes instead of 10. Two of them, which do not read the real time, had exceeded that while the host withheld 45% of the CPU time and other work shared the rest.
+In one full run, three of the first clusters failed epochs for about a minute, and their nodes logged timeouts of disk writes. The host withheld 36% of the CPU time then, and the build had just ended.
+CI now flushes the build's files before the tests. That the disk was the cause is not proved.
