@@ -125,4 +125,4 @@ The runner now ends a test of the `cpu-bound` profile after 30 minutes instead o
 In one full run, three of the first clusters failed epochs for about a minute, and their nodes logged timeouts of disk writes. The host withheld 36% of the CPU time then, and the build had just ended.
 CI now flushes the build's files before the tests. That the disk was the cause is not proved.
 
-`backlog_on_a_slow_link_names_the_member…` began to fail at random for its rate of 1 Mbit/s, in up to half of the runs; `be0565dd` passed 60 of 60. **That rate is now an expected failure, and the regression is open.** Neither undoing `cd517207` nor removing the secret offset of the link's steps cured it. Builds from before `51b26492` failed 1 of 60.
+`backlog_on_a_slow_link_names_the_member…` was an expected failure at 1 Mbit/s for one commit. [The cause is fixed](bugs/subsampling-spills-into-the-next-epoch.md), and the test is the original one, with 20 runs at that rate instead of one.

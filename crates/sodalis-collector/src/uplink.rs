@@ -58,6 +58,8 @@ struct MessagePlan {
     link: LinkState,
     /// See [`State::find_awaited_epoch`].
     first_epoch: Epoch,
+    /// The first awaited epoch that has counts. `divisors` hold only for it, because a later one has more time.
+    subsampled_epoch: Epoch,
     divisors: PerCountClass,
 }
 
@@ -175,19 +177,20 @@ impl State {
 
     fn plan_message(&self, link: LinkState) -> MessagePlan {
         let first_epoch = self.find_awaited_epoch();
-        let divisors = (self.queue.find_first_epoch(first_epoch).filter(|_| link.is_full))
-            .map_or(NO_SUBSAMPLING, |epoch| self.compute_subsampling_divisors(epoch, link));
-        MessagePlan { link, first_epoch, divisors }
+        let (subsampled_epoch, divisors) = match self.queue.find_first_epoch(first_epoch) {
+            Some(epoch) if link.is_full => (epoch, self.compute_subsampling_divisors(epoch, link)),
+            _ => (first_epoch, NO_SUBSAMPLING),
+        };
+        MessagePlan { link, first_epoch, subsampled_epoch, divisors }
     }
 
     /// Returns about `max_byte_count` of the awaited batches. It subsamples a flood that the link cannot carry,
     /// which would otherwise keep the member out of the epoch, and releases the lock meanwhile.
     fn take_awaited_batches(
         state: &mut MutexGuard<Self>,
-        MessagePlan { link, first_epoch, divisors }: MessagePlan,
+        MessagePlan { link, first_epoch, subsampled_epoch, divisors }: MessagePlan,
         max_byte_count: usize,
     ) -> Vec<(Epoch, Counts)> {
-        let epochs = first_epoch..=Epoch(u64::MAX);
         // Probes and exemptions are subsampled only for a lasting backlog. A burst at the close delays it instead.
         let open_epoch = state.progress.watermark;
         let PerCountClass { probes, exemptions, .. } = state.queue.count_class_bytes(open_epoch);
@@ -195,13 +198,14 @@ impl State {
             state.last_backlog_epoch = Some(open_epoch);
         }
         if divisors == NO_SUBSAMPLING {
-            return state.queue.take_batches(epochs, max_byte_count);
+            return state.queue.take_batches(first_epoch..=Epoch(u64::MAX), max_byte_count);
         }
         let (mut batches, mut input_bytes, mut output_bytes) = (Vec::new(), 0, 0);
         let mut credits = std::mem::take(&mut state.syn_credits);
         while output_bytes < max_byte_count
             && input_bytes < MAX_SUBSAMPLED_BYTES
-            && let Some((epoch, mut counts)) = state.queue.pop_batch(&epochs)
+            && let Some((epoch, mut counts)) =
+                state.queue.pop_batch(&(first_epoch..=subsampled_epoch))
         {
             input_bytes += get_batch_size(&counts);
             let divisors = match Some(epoch) <= state.last_backlog_epoch {

@@ -174,6 +174,8 @@ struct Alert {
     /// The first and the last epoch in which the flood's newly exported packets flowed.
     flow_epochs: [Epoch; 2],
     is_spoofed: bool,
+    /// An earlier alert from records that are exported less often, which `rate` therefore lacks.
+    slower: Option<Box<Alert>>,
 }
 
 impl Alert {
@@ -211,7 +213,28 @@ impl Alert {
         let indices = Vec::from_iter(buckets.list_arrival_indices().filter(is_flooded));
         let flow_epochs = [indices.last(), indices.first()]
             .map(|index| Epoch(epoch.0.saturating_sub(index.map_or(0, |&it| it as u64))));
-        Self { epoch, vector, rate, history, flow_epochs, is_spoofed }
+        Self { epoch, vector, rate, history, flow_epochs, is_spoofed, slower: None }
+    }
+
+    /// Returns the epochs that its records took to arrive.
+    fn count_export_epochs(&self) -> u64 {
+        self.epoch.0 - self.flow_epochs[0].0 + 1
+    }
+
+    /// Keeps the rate of `earlier` until its exporter is due again, if this alert has only the records of a faster
+    /// one. The records of one exporter can differ by an epoch, depending on how they lie across the closes.
+    fn retain_slower(&mut self, mut earlier: Self) {
+        let candidates = earlier.slower.take().into_iter().chain([Box::new(earlier)]);
+        let slower = candidates.filter(|it| {
+            it.count_export_epochs() > self.count_export_epochs() + 1
+                && self.epoch.0.wrapping_sub(it.epoch.0) <= it.count_export_epochs()
+        });
+        self.slower = slower.max_by(|a, b| a.rate.packets.total_cmp(&b.rate.packets));
+    }
+
+    /// Returns the alert whose rate has most of the flood.
+    fn get_fullest(&self) -> &Self {
+        self.slower.as_deref().filter(|it| it.rate.packets > self.rate.packets).unwrap_or(self)
     }
 
     /// Returns whether `part` of the open `epoch` has most of its flood, whose senders were not yet known.
@@ -283,9 +306,12 @@ impl Alerts {
             };
             Alert::new((epoch, vector, false), &surge, part, &Buckets::default())
         });
-        for alert in other_alerts.chain([alert]) {
+        for mut alert in other_alerts.chain([alert]) {
             let last_epoch = self.last_flow_epochs.entry(key).or_default();
             *last_epoch = alert.flow_epochs[1].max(*last_epoch);
+            if let Some(earlier) = self.held.remove(&(key, alert.vector)) {
+                alert.retain_slower(earlier);
+            }
             self.held.insert((key, alert.vector), alert);
         }
     }
@@ -306,15 +332,16 @@ impl Alerts {
             let empty = (Volume::ZERO, alert.epoch, alert.flow_epochs, false);
             let (rate, last_epoch, [first, last], is_spoofed) =
                 totals.entry((prefix, alert.vector)).or_insert(empty);
-            *rate += alert.rate;
+            let fullest = alert.get_fullest();
+            *rate += fullest.rate;
             *last_epoch = alert.epoch.max(*last_epoch);
             (*first, *last) = (alert.flow_epochs[0].min(*first), alert.flow_epochs[1].max(*last));
             *is_spoofed |= alert.is_spoofed;
             if alert.is_spoofed {
                 output.report.activity.spoofed_floods.insert_flag(alert.vector);
             }
-            let mut history = vec![Volume::ZERO; epoch.0.wrapping_sub(alert.epoch.0) as usize];
-            history.extend(&alert.history);
+            let mut history = vec![Volume::ZERO; epoch.0.wrapping_sub(fullest.epoch.0) as usize];
+            history.extend(&fullest.history);
             add_elements(output.flood_histories.entry(alert.vector).or_default(), &history);
         }
         for ((prefix, vector), (rate, last_epoch, flow_epochs, spoofed)) in totals {

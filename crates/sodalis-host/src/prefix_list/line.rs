@@ -1,6 +1,6 @@
 //! The addresses, prefixes, masks and ranges in one line of a list.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, bail, ensure};
 use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
@@ -106,9 +106,9 @@ pub fn parse_line(text: &str) -> anyhow::Result<Line> {
     })
 }
 
-/// Returns whether `word` is a label, a colon and an IPv4 address, such as `ip:11.0.0.1`.
+/// Returns whether `word` is a label, a colon and an entry, such as `ip:11.0.0.1`.
 fn has_label(word: &str) -> bool {
-    word.split_once(':').is_some_and(|(_, rest)| rest.parse::<Ipv4Addr>().is_ok())
+    word.match_indices(':').any(|(index, _)| is_entry(&word[index + 1..]))
 }
 
 fn is_between_prefixes(words: &[&str], index: usize) -> bool {

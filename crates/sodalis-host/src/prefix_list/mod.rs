@@ -117,6 +117,10 @@ impl List {
         }
         let (content, comment) = split_comment(text);
         let line = parse_line(content)?;
+        ensure!(
+            kind == ListKind::Annotated || !start.starts_with(';') || line.prefixes.is_empty(),
+            "it may be a comment or an entry; remove the ; or start a comment with #"
+        );
         if let Some(word) = &line.first_description {
             ensure!(
                 kind == ListKind::Annotated,

@@ -113,6 +113,8 @@ fn line_that_may_lose_its_network_is_refused_with_its_number_in_both_kinds_of_li
         "45.1.2.0 - 255",
         "45.1.2.10 - 20,Example",
         "45.1.9.0/24, ip:45.1.2.15",
+        "45.1.9.0/24, ipv6:2a00:1::9",
+        "45.1.9.0/24, source:range:45.1.2.10-45.1.2.20",
         "45.1.2.0/24 to 45.1.5.0/24",
         "45.1.2.0 255.255.0.255",
         "45.1.2.0-255.255.255.0",
@@ -164,6 +166,10 @@ fn plain_list_may_be_empty_but_has_no_other_text() {
     for text in ["monitor.example\n45.1.2.0/24", "45.1.2.0/24 monitor.example"] {
         let error = parse_prefix_list(text.as_bytes(), ListKind::Plain).unwrap_err();
         assert!(format!("{error:#}").contains("\"monitor.example\" is not"), "{error:#}");
+    }
+    for text in ["; 45.1.2.0/24", ";45.1.2.0/24", " ;; 2a00:1::9"] {
+        let error = parse_prefix_list(text.as_bytes(), ListKind::Plain).unwrap_err();
+        assert!(format!("{error:#}").contains("may be a comment or an entry"), "{error:#}");
     }
 }
 

@@ -24,6 +24,17 @@ fn create_flood(vector: Vector, source: &str, prefix_index: u8) -> FlowRecord {
     FlowRecord { bytes: record.packets.map(|count| count * 600), ..record }
 }
 
+/// Returns a record of `epoch_count` epochs at `factor` times the rate of `flood`.
+fn extend_record(flood: FlowRecord, factor: u64, epoch_count: u32) -> FlowRecord {
+    let scale = |count| factor * u64::from(epoch_count) * count;
+    FlowRecord {
+        packets: flood.packets.map(scale),
+        bytes: flood.bytes.map(scale),
+        duration_millis: Some(10_000 * epoch_count),
+        ..flood
+    }
+}
+
 #[track_caller]
 fn assert_rates(output: &EpochReport, expected_syn_rate: u64, expected_total: u64) {
     let totals = output.evidence.flood_totals;
@@ -50,18 +61,47 @@ fn flood_that_changes_its_target_family_or_vector_keeps_its_rate() {
 fn concurrent_floods_add_up_whenever_their_records_arrive() {
     let mut member = create_noiseless_member();
     for index in 0..18 {
-        let flood = create_flood(Vector::Syn, "46.0.0.1", 2);
-        let long_record = FlowRecord {
-            packets: flood.packets.map(|count| 6 * count),
-            bytes: flood.bytes.map(|count| 6 * count),
-            duration_millis: Some(60_000),
-            ..flood
-        };
+        let long_record = extend_record(create_flood(Vector::Syn, "46.0.0.1", 2), 1, 6);
         let floods = [Vector::Syn, Vector::Dns].map(|it| create_flood(it, "45.0.0.1", 1));
         let records = floods.into_iter().chain((index % 6 == 5).then_some(long_record));
         let output = member.run_epoch(records);
         if index >= 5 {
             assert_rates(&output, 400_000, 600_000);
+        }
+    }
+}
+
+#[test]
+fn fast_exporter_does_not_replace_the_rate_of_a_slow_one_until_that_is_overdue() {
+    for (fast_count, slow_count) in [(1, 3), (1, 6), (2, 6), (3, 6)] {
+        let mut member = create_noiseless_member();
+        let fast = extend_record(create_flood(Vector::Syn, "45.0.0.1", 1), 1, fast_count);
+        let slow = extend_record(create_flood(Vector::Syn, "46.0.0.1", 1), 4, slow_count);
+        for index in 1..=6 * slow_count {
+            let has_slow = index % slow_count == 0 && index <= 3 * slow_count;
+            let records = (index % fast_count == 0).then_some(fast).into_iter();
+            let output = member.run_epoch(records.chain(has_slow.then_some(slow)));
+            let expected = match index {
+                _ if (slow_count..4 * slow_count).contains(&index) => 1_000_000,
+                _ if index > 4 * slow_count + fast_count => 200_000,
+                _ => continue,
+            };
+            assert_rates(&output, expected, expected);
+            let rate = output.evidence.flooded_destinations[0].packets_per_second;
+            assert_eq!(rate, output.evidence.flood_totals.packets_per_second, "index={index}");
+        }
+    }
+}
+
+#[test]
+fn falling_rate_of_one_exporter_shows_with_its_next_record() {
+    for epoch_count in [1, 6] {
+        let mut member = create_noiseless_member();
+        for factor in [5, 5, 3, 1] {
+            run_idle_epochs(&mut member, epoch_count - 1);
+            let record =
+                extend_record(create_flood(Vector::Syn, "45.0.0.1", 1), factor, epoch_count);
+            assert_rates(&member.run_epoch([record]), factor * 200_000, factor * 200_000);
         }
     }
 }
