@@ -5,6 +5,6 @@
 - **Cause:** a recorded version was taken from any one group, and from any gateway's upload, although the own ledger had another entry for the recording epoch.
 - **Fix:** such a version needs two groups, like an unrecorded one. Only one group can be absent from a checkpoint. An upload adds none, and a contradicted node serves none, which protects processes without a ledger.
 - **Rejected:** refusing such a version always. It stays in effect if the restored groups have it, and a gateway can get the checkpoint first.
-- **Not covered:** a process without the checkpoint that asks d in about the second between d's start and its noticing the contradiction, and a file that is exported from d. That process alone then stops at the version's first epoch, until its data directory is emptied.
+- **Not covered** were processes without the checkpoint, files and backups. [A later fix](lost-version-reaches-empty-processes.md) has those.
 - **Cost:** none measured; a ledger without a checkpoint never has such a version.
 - **Test:** `version_whose_entry_the_own_ledger_has_failed_needs_two_groups`, `contradicted_node_gives_its_versions_to_no_empty_process` and `upload_adds_no_version_whose_entry_the_ledger_has_failed`.

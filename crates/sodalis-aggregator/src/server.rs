@@ -5,7 +5,9 @@ use std::sync::Arc;
 use prometheus_client::registry::Registry;
 use sodalis_consensus::ReplicaConfig;
 use sodalis_host::{ReloadSignal, get_compute_thread_count, wait_for_termination};
-use sodalis_ledger::{FOUNDING_MARKER_FILE, Participant, replace_refused_history};
+use sodalis_ledger::{
+    FOUNDING_MARKER_FILE, Participant, check_installed_history, replace_refused_history,
+};
 use sodalis_net::http::{accept_connections, create_monitoring_router};
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
@@ -25,6 +27,8 @@ pub async fn run_node(config: NodeConfig, prefault_heap: fn(usize)) -> anyhow::R
     let reload_signal = ReloadSignal::install_handler()?;
     let party = Party::Group(config.group);
     replace_refused_history(&config.consortium, &config.key_directory, &config.data_directory)
+        .await?;
+    check_installed_history(&config.consortium, &config.key_directory, &config.data_directory)
         .await?;
     let participant = Participant::open_for_party(
         &party,

@@ -13,7 +13,9 @@ use sodalis_host::{
     wait_for_termination,
 };
 use sodalis_intake::{ClosedEpoch, Intake, IntakeParameters};
-use sodalis_ledger::{Participant, poll_versions, replace_refused_history};
+use sodalis_ledger::{
+    Participant, check_installed_history, poll_versions, replace_refused_history,
+};
 use sodalis_net::http::create_monitoring_router;
 use sodalis_net::tls::ServerLimits;
 use sodalis_net::{Router, bind_listener, raise_descriptor_limit};
@@ -71,6 +73,8 @@ pub async fn run_gateway(config_path: &Path) -> anyhow::Result<Termination> {
     start_compute_threads(config.compute_niceness).context("cannot apply compute_niceness")?;
     let party = Party::Member(config.member.clone());
     replace_refused_history(&config.consortium, &config.key_directory, &config.data_directory)
+        .await?;
+    check_installed_history(&config.consortium, &config.key_directory, &config.data_directory)
         .await?;
     let participant = Participant::open_for_party(
         &party,
@@ -264,7 +268,7 @@ async fn fetch_required_versions(config: &GatewayConfig, participant: &Participa
     tracing::warn!("no known configuration version allows the settings; asking the groups");
     let client = participant.create_client();
     tokio::select! {
-        never = poll_versions(&client, &history, sodalis_host::get_unix_millis, Epoch::default) => match never {},
+        never = poll_versions(&client, &history, sodalis_host::get_unix_millis, None) => match never {},
         _ = tokio::time::timeout(VERSION_TIMEOUT, changes.wait_for(is_allowed)) => {}
     }
 }

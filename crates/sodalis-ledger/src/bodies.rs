@@ -82,6 +82,10 @@ impl BodyIndex {
         !self.referenced.is_empty()
     }
 
+    pub fn find_last_referenced_epoch(&self) -> Option<Epoch> {
+        self.referenced.last_key_value().map(|(&epoch, _)| epoch)
+    }
+
     pub fn find_reference(&self, epoch: Epoch) -> Option<BodyId> {
         Some(BodyId { epoch, hash: *self.referenced.get(&epoch)? })
     }

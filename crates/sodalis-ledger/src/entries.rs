@@ -61,10 +61,23 @@ impl EntryStore {
 
     /// Fails for an absent or corrupt database, and leaves it in place.
     pub fn read_summary(disk: &dyn Disk, fingerprint: Digest) -> Result<StoreSummary, LedgerError> {
+        Ok(Self::open_existing(disk, fingerprint)?.1)
+    }
+
+    /// Returns the newest published entry of a database that no process has open, if it is readable.
+    pub fn read_last_published_entry(disk: &dyn Disk, fingerprint: Digest) -> Option<Entry> {
+        let (store, summary) = Self::open_existing(disk, fingerprint).ok()?;
+        store.read_entries(*summary.body_hashes.last_key_value()?.0, 1, 0).ok()?.pop()
+    }
+
+    fn open_existing(
+        disk: &dyn Disk,
+        fingerprint: Digest,
+    ) -> Result<(Self, StoreSummary), LedgerError> {
         if ignore_not_found(disk.read_file_size(DATABASE_PATH))?.unwrap_or(0) == 0 {
             return Err(io::Error::other(format!("{DATABASE_PATH} is absent or empty")).into());
         }
-        Ok(Self::open_checked(disk, fingerprint)?.1)
+        Self::open_checked(disk, fingerprint)
     }
 
     fn open_checked(

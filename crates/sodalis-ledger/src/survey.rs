@@ -11,7 +11,7 @@ use sodalis_protocol::{Epoch, GroupSet, Party};
 use crate::Ledger;
 use crate::follower::Follower;
 use crate::service::{GetInventory, Inventory};
-use crate::versions::fetch_recorded_versions;
+use crate::versions::fetch_reported_versions;
 
 /// A peer that does not answer may have any result, and one whose ledger ends earlier may still get
 /// it, until a download has stalled for this long.
@@ -60,20 +60,24 @@ impl Survey {
     ) -> Self {
         let query = async |peer: Peer| {
             let request = GetInventory { first_epoch };
-            let Inventory { first_entry_epoch, first_body_epoch, next_epoch, version } =
-                client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-            let (history, head) = (&ledger.storage.consortium, ledger.get_head());
-            fetch_recorded_versions(client, &peer, history, version, head.next_epoch).await?;
+            let inventory = client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+            Some((peer, inventory))
+        };
+        let inventories = join_all(peers.iter().cloned().map(query)).await;
+        let mut inventories = Vec::from_iter(inventories.into_iter().flatten());
+        fetch_reported_versions(client, &inventories, ledger).await;
+        let known_version = ledger.storage.consortium.borrow().get_latest().version;
+        inventories.retain(|(_, inventory)| inventory.version <= known_version);
+        let create_answer = |(peer, inventory): (Peer, Inventory)| {
             let offered_epoch = match part {
-                ResultPart::Entry => first_entry_epoch,
-                ResultPart::Body => first_body_epoch,
+                ResultPart::Entry => inventory.first_entry_epoch,
+                ResultPart::Body => inventory.first_body_epoch,
             };
             let offered_epoch = offered_epoch.map(|epoch| epoch.max(first_epoch));
-            Some(Answer { peer, offered_epoch, next_epoch })
+            Answer { peer, offered_epoch, next_epoch: inventory.next_epoch }
         };
-        let answers = join_all(peers.iter().cloned().map(query)).await;
-        let has_silent_peer = answers.iter().any(Option::is_none);
-        let answers = answers.into_iter().flatten().collect();
+        let has_silent_peer = inventories.len() < peers.len();
+        let answers = inventories.into_iter().map(create_answer).collect();
         Self { part, first_epoch, answers, has_silent_peer }
     }
 

@@ -1,9 +1,10 @@
 //! The configuration history of one process.
 //!
 //! The [`Ledger`](crate::Ledger) appends the version of each entry that records one. A recorded version
-//! includes that entry, so a process can also take it from any peer or file, ahead of its ledger or
-//! after every ledger has deleted the entry.
+//! includes that entry, so a process can also take it from a peer or file, ahead of its ledger or
+//! after every ledger has deleted the entry. The `lost` module has the exceptions after a checkpoint.
 
+mod lost;
 mod refused;
 mod service;
 #[cfg(test)]
@@ -19,12 +20,15 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use sodalis_host::{Disk, Host, ignore_not_found, parse_file, watch_files, write_durably};
 use sodalis_net::{Client, Router};
+use sodalis_protocol::Consortium;
 use sodalis_protocol::config::ConfigurationError;
-use sodalis_protocol::{Consortium, Epoch};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use self::lost::{LedgerExtent, merge_with_stored_history};
+pub use self::lost::{check_installed_history, check_last_stored_entry, check_newest_version};
 pub use self::refused::replace_refused_history;
+pub(crate) use self::service::fetch_reported_versions;
 pub use self::service::{fetch_recorded_versions, poll_versions};
 use crate::Ledger;
 
@@ -91,7 +95,10 @@ impl VersionStore {
                 .ok()
         });
         let (stored_version, history) = match stored {
-            Some(stored) => (stored.get_latest().version, stored.merge_file(&installed)?),
+            Some(stored) => (
+                stored.get_latest().version,
+                merge_with_stored_history(&*host.get_disk(), stored, &installed)?,
+            ),
             None => (write_history(&*host, &installed).unwrap_or(0), installed),
         };
         let version = Gauge::default();
@@ -100,7 +107,8 @@ impl VersionStore {
         Ok(Self { host, history, stored_version, version, ledger: Arc::default() })
     }
 
-    /// Makes this store neither take nor serve the versions of entries that a checkpoint has failed.
+    /// Makes this store neither take nor serve the versions of entries that a checkpoint has failed. It must
+    /// precede [`Self::follow_groups`].
     pub fn attach_ledger(&self, ledger: &Ledger) {
         self.ledger.get_or_init(|| ledger.clone());
     }
@@ -128,7 +136,22 @@ impl VersionStore {
     /// Adds the recorded versions of the `installed` file. A process that has missed the change of all
     /// groups' authorities or addresses has no other source.
     pub fn merge_installed_file(&self, installed: &Consortium) {
-        if let Err(error) = extend_history(&self.history, |known| known.merge_file(installed)) {
+        // The history has every version that an entry before this extent records, so it is read second.
+        let extent = LedgerExtent::from_ledger(self.ledger.get());
+        let known_count = self.history.borrow().get_versions().len();
+        if let Some(version) = installed.get_versions().get(known_count)
+            && let Some(entry) = version.find_entry()
+            && entry.epoch < extent.next_epoch
+        {
+            tracing::warn!(
+                "ignoring the installed configuration: the ledger's entry of epoch {} does not record its \
+                 version {}",
+                entry.epoch,
+                version.configuration.version
+            );
+        } else if let Err(error) =
+            extend_history(&self.history, |known| known.merge_file(installed))
+        {
             tracing::warn!("ignoring the installed configuration: {error}");
         }
     }
@@ -146,10 +169,9 @@ impl VersionStore {
 
     /// Takes new versions from the groups, and stores the history after each change.
     pub async fn follow_groups(&self, client: &Client) -> Infallible {
-        let get_next_epoch = || self.ledger.get().map_or(Epoch(0), |it| it.get_head().next_epoch);
         tokio::select! {
             biased;
-            never = poll_versions(client, &self.history, || self.host.get_unix_millis(), get_next_epoch) => never,
+            never = poll_versions(client, &self.history, || self.host.get_unix_millis(), self.ledger.get()) => never,
             never = self.store_changes() => never,
         }
     }

@@ -14,16 +14,16 @@ use sodalis_net::tls::TlsTransport;
 use sodalis_net::{Client, Peer};
 use sodalis_protocol::ledger::Entry;
 use sodalis_protocol::member_api::GetGroupStatus;
-use sodalis_protocol::{Consortium, Epoch, Party};
+use sodalis_protocol::{Consortium, Epoch};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::service::GetNextVersions;
+use super::service::{GetNextVersions, list_endpoint_peers};
 use super::{read_history, write_history};
 use crate::fetch_entries;
 
 /// The longest delay of a start while no group answers.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Stores the groups' history in `data_directory`, if their ledger proves that they have refused a version
 /// of the process's own. Does nothing if a file is invalid, which the start then reports.
@@ -56,13 +56,9 @@ pub async fn replace_refused_history(
 
 /// Returns the history that two groups serve, if it verifies their newest entries and `own` does not.
 async fn find_replacement(client: &Client, own: &Consortium) -> Option<Consortium> {
-    let epoch = own.get_epoch_at(get_unix_millis());
     let mut queries = FuturesUnordered::new();
-    for group in own.list_groups_from(epoch) {
-        for address in own.list_endpoints(group, epoch) {
-            let peer = Peer { party: Party::Group(group), address };
-            queries.push(async move { Some((fetch_newest_entry(client, &peer).await?, peer)) });
-        }
+    for peer in list_endpoint_peers(own, get_unix_millis()) {
+        queries.push(async move { Some((fetch_newest_entry(client, &peer).await?, peer)) });
     }
     let mut offers = Vec::new();
     while let Some(answer) = queries.next().await {

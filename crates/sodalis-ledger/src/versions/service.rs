@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::StreamExt;
+use futures::future::{join_all, select_all};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sodalis_net::timeouts::ENTRY_RESPONSE_TIMEOUT;
@@ -15,8 +17,10 @@ use sodalis_protocol::{Consortium, Digest, Epoch, GroupId, GroupSet, Party, PerG
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::lost::LedgerExtent;
 use super::{RETRY_INTERVAL, SharedHistory, extend_history};
 use crate::Ledger;
+use crate::service::{GetInventory, Inventory};
 
 const POLL_DURATION: Duration = Duration::from_secs(20);
 const POLL_TIMEOUT: Duration = POLL_DURATION.saturating_add(Duration::from_secs(3));
@@ -60,50 +64,74 @@ fn get_known_version(history: &SharedHistory) -> u32 {
     history.borrow().get_latest().version
 }
 
+pub(super) fn list_endpoint_peers(history: &Consortium, unix_millis: u64) -> Vec<Peer> {
+    let epoch = history.get_epoch_at(unix_millis);
+    let list_peers = |group| {
+        let addresses = history.list_endpoints(group, epoch).into_iter();
+        addresses.map(move |address| Peer { party: Party::Group(group), address })
+    };
+    history.list_groups_from(epoch).into_iter().flat_map(list_peers).collect()
+}
+
+/// Returns an inventory without entries and bodies, for which `peer` reads no disk.
+pub(super) async fn query_ledger_end(client: &Client, peer: Peer) -> Option<(Peer, Inventory)> {
+    let request = GetInventory { first_epoch: Epoch(u64::MAX) };
+    let inventory = client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+    Some((peer, inventory))
+}
+
+fn list_ledger_ends<'a>(
+    inventories: impl IntoIterator<Item = &'a (Peer, Inventory)>,
+) -> Vec<(Party, Epoch)> {
+    inventories.into_iter().map(|(peer, it)| (peer.party.clone(), it.next_epoch)).collect()
+}
+
+fn are_recorded_from(versions: &[SignedConfiguration], epoch: Epoch) -> bool {
+    versions.iter().all(|version| version.find_entry().is_some_and(|entry| entry.epoch >= epoch))
+}
+
 /// The hash of the last version that each group has served.
 #[derive(Default)]
 pub(super) struct VersionOffers(PerGroup<Option<Digest>>);
 
 impl VersionOffers {
     /// Appends the valid `versions` that `group` has served. Unrecorded ones need a second group, because
-    /// one group may keep such a version that the others have refused. So do those with an entry before
-    /// `next_epoch`, the head of this process's ledger, because a checkpoint has failed that entry.
+    /// one group may keep such a version that the others have refused. So do those with an entry within
+    /// `extent`, because a checkpoint may have failed that entry.
     pub fn add_offer(
         &mut self,
         group: GroupId,
         versions: &[SignedConfiguration],
         history: &SharedHistory,
-        next_epoch: Epoch,
+        extent: LedgerExtent,
     ) {
         let hash = versions.last().map(|last| last.configuration.compute_hash());
         self.0[group] = hash;
-        let is_ahead_of_ledger = |version: &SignedConfiguration| {
-            version.find_entry().is_some_and(|entry| entry.epoch >= next_epoch)
-        };
-        let is_trusted = versions.iter().all(is_ahead_of_ledger)
+        let is_trusted = are_recorded_from(versions, extent.next_epoch)
             || self.0.iter_by_group().any(|(other, served)| other != group && *served == hash);
+        let extend = |known: &Consortium| {
+            let extended = known.create_extension(versions)?;
+            Ok(if extent.allows_extension(known, &extended) { extended } else { known.clone() })
+        };
         if hash.is_some()
             && is_trusted
-            && let Err(error) = extend_history(history, |known| known.create_extension(versions))
+            && let Err(error) = extend_history(history, extend)
         {
             tracing::debug!(%group, error = error.to_string(), "ignoring a served version");
         }
     }
 }
 
-/// Waits for new versions at each group's endpoints, one endpoint at a time. `get_next_epoch` returns the
-/// head of this process's ledger, or epoch 0 without one.
+/// Waits for new versions at each group's endpoints, one endpoint at a time. `ledger` is that of this process.
 pub async fn poll_versions(
     client: &Client,
     history: &SharedHistory,
     get_unix_millis: impl Fn() -> u64,
-    get_next_epoch: impl Fn() -> Epoch,
+    ledger: Option<&Ledger>,
 ) -> Infallible {
     let offers = Mutex::new(VersionOffers::default());
-    let add_offer = |group, versions: &[SignedConfiguration]| {
-        offers.lock().add_offer(group, versions, history, get_next_epoch());
-    };
-    let poll = |group| Box::pin(poll_group(client, group, history, &add_offer, &get_unix_millis));
+    let poll =
+        |group| Box::pin(poll_group(client, group, history, &offers, &get_unix_millis, ledger));
     select_all(GroupSet::FOUR.into_iter().map(poll)).await.0
 }
 
@@ -111,8 +139,9 @@ async fn poll_group(
     client: &Client,
     group: GroupId,
     history: &SharedHistory,
-    add_offer: &impl Fn(GroupId, &[SignedConfiguration]),
+    offers: &Mutex<VersionOffers>,
     get_unix_millis: &impl Fn() -> u64,
+    ledger: Option<&Ledger>,
 ) -> Infallible {
     let (mut changes, mut endpoint_index) = (history.subscribe(), get_unix_millis() as usize);
     loop {
@@ -125,34 +154,83 @@ async fn poll_group(
         };
         let peer = Peer { party: Party::Group(group), address: endpoints[index].clone() };
         let request = GetNextVersions { known_version: known.get_latest().version };
-        let response = tokio::select! {
-            biased;
-            _ = changes.changed() => continue,
-            response = client.call_rpc(&peer, &request, POLL_TIMEOUT) => response,
+        let take_versions = async {
+            let versions = client.call_rpc(&peer, &request, POLL_TIMEOUT).await.unwrap_or_default();
+            // The other groups' ledgers may have reached any epoch, so this needs a second offer.
+            let extent =
+                LedgerExtent { next_epoch: Epoch(u64::MAX), ..LedgerExtent::from_ledger(ledger) };
+            offers.lock().add_offer(group, &versions, history, extent);
+            sleep(RETRY_INTERVAL).await;
+            if !versions.is_empty()
+                && are_recorded_from(&versions, LedgerExtent::from_ledger(ledger).next_epoch)
+                && known.create_extension(&versions).is_ok_and(|extended| extended != *known)
+            {
+                let mut peers = list_endpoint_peers(&known, get_unix_millis());
+                peers.retain(|other| other.party != peer.party);
+                let answers =
+                    join_all(peers.into_iter().map(|it| query_ledger_end(client, it))).await;
+                let ledger_ends = list_ledger_ends(answers.iter().flatten());
+                let extent = LedgerExtent::from_ledger(ledger).add_ledger_ends(&ledger_ends, group);
+                offers.lock().add_offer(group, &versions, history, extent);
+            }
         };
-        add_offer(group, &response.unwrap_or_default());
+        tokio::select! {
+            biased;
+            _ = changes.changed() => {}
+            () = take_versions => {}
+        }
         if get_known_version(history) == request.known_version {
             endpoint_index = endpoint_index.wrapping_add(1);
-            sleep(RETRY_INTERVAL).await;
         }
     }
 }
 
-/// Returns `Some` once `history` has `version`, which `peer` has reported. See [`poll_versions`] for `next_epoch`.
+/// Takes the versions that peers have reported in their `inventories`, as far as those serve them.
+pub(crate) async fn fetch_reported_versions(
+    client: &Client,
+    inventories: &[(Peer, Inventory)],
+    ledger: &Ledger,
+) {
+    let (history, ledger_ends) = (&ledger.storage.consortium, list_ledger_ends(inventories));
+    loop {
+        let request = GetNextVersions { known_version: get_known_version(history) };
+        let (mut responses, request) = (FuturesUnordered::new(), &request);
+        for (peer, inventory) in inventories {
+            if let Party::Group(group) = peer.party
+                && inventory.version > request.known_version
+            {
+                let call = client.call_rpc(peer, request, ENTRY_RESPONSE_TIMEOUT);
+                responses.push(async move { (group, call.await) });
+            }
+        }
+        let mut offers = VersionOffers::default();
+        while get_known_version(history) == request.known_version {
+            let Some((group, response)) = responses.next().await else { return };
+            let Ok(versions) = response else { continue };
+            let extent =
+                LedgerExtent::from_ledger(Some(ledger)).add_ledger_ends(&ledger_ends, group);
+            offers.add_offer(group, &versions, history, extent);
+        }
+    }
+}
+
+/// Returns `Some` once `history`, which belongs to no ledger, has the `version` that `peer` has reported.
+/// `ledger_ends` has the first epoch without an entry of each group that has answered.
 pub async fn fetch_recorded_versions(
     client: &Client,
     peer: &Peer,
     history: &SharedHistory,
     version: u32,
-    next_epoch: Epoch,
+    ledger_ends: &[(Party, Epoch)],
 ) -> Option<()> {
     let Party::Group(group) = peer.party else { return None };
+    let extent = LedgerExtent::default().add_ledger_ends(ledger_ends, group);
     while let known_version = get_known_version(history)
         && known_version < version
     {
         let request = GetNextVersions { known_version };
         let versions = client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-        VersionOffers::default().add_offer(group, &versions, history, next_epoch);
+        VersionOffers::default().add_offer(group, &versions, history, extent);
         (get_known_version(history) > known_version).then_some(())?;
     }
     Some(())

@@ -87,17 +87,18 @@ fn recorded_version_needs_one_group_and_an_unrecorded_one_two() {
     };
     let (history, mut offers) =
         (SharedHistory::new(first.consortium.clone()), VersionOffers::default());
+    let extent = LedgerExtent { next_epoch: FIRST_EPOCH, last_published_epoch: None };
     for (group, offset, expected) in
         [(GroupId::A, 5, 1), (GroupId::A, 5, 1), (GroupId::B, 6, 1), (GroupId::C, 5, 2)]
     {
-        offers.add_offer(group, &create_version(offset), &history, FIRST_EPOCH);
+        offers.add_offer(group, &create_version(offset), &history, extent);
         assert_eq!(history.borrow().get_latest().version, expected);
     }
     let second = TestConsortium { consortium: history.borrow().clone() };
     let third = second
         .record_version(second.consortium.get_latest().create_successor(FIRST_EPOCH + 30))
         .consortium;
-    offers.add_offer(GroupId::B, third.get_next_versions(2), &history, FIRST_EPOCH);
+    offers.add_offer(GroupId::B, third.get_next_versions(2), &history, extent);
     assert_eq!(*history.borrow(), third);
 
     let cancellation = Configuration {
@@ -109,7 +110,7 @@ fn recorded_version_needs_one_group_and_an_unrecorded_one_two() {
             group,
             &[TestConsortium::sign_configuration(cancellation.clone())],
             &history,
-            FIRST_EPOCH,
+            extent,
         );
     }
     assert_eq!(*history.borrow(), third);
@@ -137,6 +138,19 @@ fn refused_file_lets_no_revoked_authority_identify_a_server() {
             store.history.borrow().get_trust_set(stored.get_close_millis(FIRST_EPOCH + 10));
         assert_eq!(trusted.authorities, []);
     }
+}
+
+/// Known issue: a collector opens its history without the groups, and then only extends it.
+#[test]
+#[should_panic(expected = "the refused version stays")]
+fn collector_with_an_empty_directory_takes_its_gateways_version_instead_of_a_refused_one() {
+    let (first, directory) = (TestConsortium::new(5), TempDir::new().unwrap());
+    let refused = first.consortium.get_latest().create_successor(FIRST_EPOCH + 5);
+    let store = open_history(&directory, &add_unrecorded_version(&first.consortium, refused));
+    let (history, (_, expected)) = (store.unwrap().get_history(), create_chain(&first));
+    extend_history(&history, |known| known.create_extension(expected.get_versions()))
+        .expect("the refused version stays");
+    assert_eq!(*history.borrow(), expected);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sodalis_host::Disk;
-use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE, VersionStore};
+use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE, VersionStore, check_last_stored_entry};
 use sodalis_protocol::ledger::{Entry, Outcome, UnsignedEntry};
 use sodalis_protocol::recovery::Checkpoint;
 use sodalis_protocol::testing::TestConsortium;
@@ -11,7 +11,7 @@ use sodalis_protocol::{GroupSet, Party};
 use sodalis_simulation::world::{World, run_simulation};
 use tokio::time::{sleep, timeout};
 
-use crate::follower::{Node, start_follower, start_nodes};
+use crate::follower::{Node, publish_entries, start_follower, start_nodes};
 use crate::{Chain, FIRST_EPOCH, MINUTE, add_machine, add_member_machine, open_ledger};
 
 /// Returns nodes whose checkpoint fails the first 4 epochs, and whose retention has passed 14 more.
@@ -52,6 +52,31 @@ fn contradiction_is_reported_after_the_retention_of_the_nodes() {
         assert_eq!(ledger.get_head().next_epoch, FIRST_EPOCH + 2);
         assert_eq!(other_ledger.get_head(), nodes[0].ledger.get_head());
     });
+}
+
+#[test]
+fn stored_ledger_is_refused_only_if_a_checkpoint_has_replaced_its_last_entry() {
+    // The checkpoint has the same failures, and groups without one may be the contradicted ones.
+    for (body_size, has_checkpoint, is_refused) in
+        [(10, true, true), (0, true, false), (10, false, false)]
+    {
+        run_simulation(0, async |world| {
+            if has_checkpoint {
+                start_recovered_nodes(&world).await;
+            } else {
+                publish_entries(&Chain::new(&[20; 3]), &start_nodes(&world).await, 3).await;
+            }
+            let machine = add_member_machine(&world);
+            Chain::new(&[body_size; 2]).store_in(&open_ledger(&machine).await.1, 2).await;
+            machine.cut_power();
+            machine.start_process();
+            let (client, history) =
+                (machine.get_process().unwrap().create_client(), TestConsortium::new(5).consortium);
+            let (disk, unix_millis) = (machine.get_disk(), world.get_unix_millis());
+            let result = check_last_stored_entry(&client, &disk, &history, unix_millis).await;
+            assert_eq!(result.is_err(), is_refused, "body_size={body_size}: {result:?}");
+        });
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod contradictions;
 mod follower;
+mod lost_versions;
 mod refill;
 mod store;
 mod versions;

@@ -16,7 +16,7 @@ use crate::follower::{Node, get_peer};
 use crate::{FIRST_EPOCH, MINUTE, add_machine, add_member_machine};
 
 /// Returns 10 failures, of which the first records a version if `has_version`.
-fn create_entries(has_version: bool) -> Vec<Entry> {
+pub fn create_entries(has_version: bool) -> Vec<Entry> {
     let keys = TestConsortium::new(5);
     let proposal =
         TestConsortium::sign_proposal(keys.consortium.get_latest().create_successor(FIRST_EPOCH));
@@ -30,7 +30,7 @@ fn create_entries(has_version: bool) -> Vec<Entry> {
     Vec::from_iter(std::iter::successors(Some(keys.sign_entry(first)), create_next).take(10))
 }
 
-async fn open_stores(machine: &Arc<Machine>, entries: Vec<Entry>) -> (Node, VersionStore) {
+pub async fn open_stores(machine: &Arc<Machine>, entries: Vec<Entry>) -> (Node, VersionStore) {
     machine.start_process();
     let (process, history) = (machine.get_process().unwrap(), TestConsortium::new(5).consortium);
     let versions = VersionStore::open_on_host(process.clone(), (*history).clone()).unwrap();
@@ -41,9 +41,13 @@ async fn open_stores(machine: &Arc<Machine>, entries: Vec<Entry>) -> (Node, Vers
 }
 
 /// Starts the first endpoint of `group`, whose ledger has recorded a version.
-async fn start_node(world: &World, group: GroupId) -> Node {
+pub async fn start_node(world: &World, group: GroupId) -> Node {
+    start_node_with_entries(world, group, create_entries(true)).await
+}
+
+pub async fn start_node_with_entries(world: &World, group: GroupId, entries: Vec<Entry>) -> Node {
     let machine = add_machine(world, Party::Group(group), &format!("{group}1"));
-    let (node, versions) = open_stores(&machine, create_entries(true)).await;
+    let (node, versions) = open_stores(&machine, entries).await;
     let mut router = node.process.create_router();
     node.ledger.add_routes(&mut router);
     versions.add_routes(&mut router);
@@ -52,7 +56,7 @@ async fn start_node(world: &World, group: GroupId) -> Node {
 }
 
 /// Follows the groups for a minute, and returns the newest version.
-async fn follow_groups((node, versions): &(Node, VersionStore)) -> u32 {
+pub async fn follow_groups((node, versions): &(Node, VersionStore)) -> u32 {
     let _ = timeout(MINUTE, versions.follow_groups(&node.process.create_client())).await;
     versions.get_history().borrow().get_latest().version
 }

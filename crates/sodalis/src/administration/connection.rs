@@ -17,7 +17,7 @@ use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::Rpc;
-use sodalis_protocol::{Consortium, Epoch, GroupId, GroupSet, Party};
+use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
 use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -167,26 +167,31 @@ impl Connection {
             FuturesUnordered::from_iter(groups.into_iter().map(|it| self.query_group(it)));
         let known_version = self.consortium.get_latest().version;
         let is_extended = |history: &Arc<Consortium>| history.get_latest().version > known_version;
-        let (mut confirmation_count, mut newer_count) = (0, 0);
+        let (mut confirmation_count, mut newer_peers, mut ledger_ends) =
+            (0, Vec::new(), Vec::new());
         while confirmation_count + 1 < groups.len()
             && !is_extended(&history.borrow())
             && let Some(answer) = queries.next().await
         {
             let Ok((peer, status)) = answer else { continue };
+            ledger_ends.push((peer.party.clone(), status.head.next_epoch));
             if status.configuration_version <= known_version {
                 confirmation_count += 1;
                 continue;
             }
-            let version = status.configuration_version;
-            fetch_recorded_versions(client, &peer, history, version, Epoch::default()).await;
-            newer_count += 1;
-            // An unrecorded version needs two groups.
-            if newer_count == 2 {
+            newer_peers.push((peer, status.configuration_version));
+            // A single group may have a version that the others have refused or lost.
+            if newer_peers.len() == 2 {
                 let mut changes = history.subscribe();
                 tokio::select! {
-                    never = poll_versions(client, history, get_unix_millis, Epoch::default) => match never {},
+                    never = poll_versions(client, history, get_unix_millis, None) => match never {},
                     _ = timeout(VERSION_TIMEOUT, changes.wait_for(is_extended)) => {}
                 }
+            }
+        }
+        for (peer, version) in newer_peers {
+            if !is_extended(&history.borrow()) {
+                fetch_recorded_versions(client, &peer, history, version, &ledger_ends).await;
             }
         }
         confirmation_count

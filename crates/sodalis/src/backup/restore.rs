@@ -2,12 +2,21 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use sodalis_aggregator::NodeConfig;
-use sodalis_host::{Disk, SystemDisk, ignore_not_found, lock_directory, parse_file, write_durably};
-use sodalis_ledger::{Ledger, STORED_CONSORTIUM_FILE};
+use sodalis_host::{
+    Disk, SystemDisk, get_unix_millis, ignore_not_found, lock_directory, parse_file, write_durably,
+};
+use sodalis_ledger::{
+    Ledger, STORED_CONSORTIUM_FILE, check_last_stored_entry, check_newest_version,
+};
+use sodalis_net::Client;
+use sodalis_net::tls::TlsTransport;
 use sodalis_protocol::Consortium;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 use super::proposals::{PROPOSAL_DIRECTORY, list_proposal_directories};
 
@@ -16,8 +25,10 @@ const TEMPORARY_LEDGER_DIRECTORY: &str = "ledger.tmp";
 /// A group without a Raft log knows that it may have forgotten signatures, unlike one with an old log.
 const DISCARDED_DIRECTORIES: [&str; 2] = ["raft", "shares"];
 
+/// Blocks the thread, which must belong to a Tokio runtime.
 pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result<()> {
-    let NodeConfig { name, consortium, data_directory, .. } = NodeConfig::read_file(config_path)?;
+    let NodeConfig { name, consortium, key_directory, data_directory, .. } =
+        NodeConfig::read_file(config_path)?;
     let disk = SystemDisk::open_directory(&data_directory)?;
     let _lock =
         lock_directory(&data_directory).with_context(|| format!("stop node {name} first"))?;
@@ -32,11 +43,17 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
             "{} may have newer results than the backup; omit --backup to keep them, or move it away",
             ledger.display()
         );
-        // A node takes the unrecorded versions of its installed file only if it has no stored history.
-        if saved.get_latest().version > installed.get_latest().version {
-            write_durably(&disk, STORED_CONSORTIUM_FILE, &[saved.encode_file().as_bytes()])?;
-        }
-        copy_ledger(backup, &data_directory, &saved)?;
+        copy_accepted_ledger(backup, &data_directory, &saved, |copy| {
+            let comparison = compare_with_groups(copy, &saved, &installed, &key_directory);
+            Handle::current()
+                .block_on(comparison)
+                .with_context(|| describe_contradiction(backup))?;
+            // A node takes the unrecorded versions of its installed file only if it has no stored history.
+            if saved.get_latest().version > installed.get_latest().version {
+                write_durably(&disk, STORED_CONSORTIUM_FILE, &[saved.encode_file().as_bytes()])?;
+            }
+            Ok(())
+        })?;
         for directory in list_proposal_directories(backup)? {
             let directory = directory.display();
             println!("submit the proposal in {directory} again, unless `sodalis status` lists it");
@@ -49,6 +66,31 @@ pub fn restore_node(config_path: &Path, backup: Option<&Path>) -> anyhow::Result
     disk.sync_path("")?;
     println!("node {name} is restored");
     Ok(())
+}
+
+/// Fails if the running groups have contradicted the ledger on `disk` or its `saved` history. A backup is
+/// marked only if it has been extended since the checkpoint.
+async fn compare_with_groups(
+    disk: &dyn Disk,
+    saved: &Consortium,
+    installed: &Consortium,
+    key_directory: &Path,
+) -> anyhow::Result<()> {
+    let trust = watch::channel(Arc::new(installed.clone())).1;
+    // The node's start reports invalid keys.
+    let Ok(transport) = TlsTransport::open_with_keys(key_directory, trust, None) else {
+        return Ok(());
+    };
+    let (client, unix_millis) = (Client::new(transport), get_unix_millis());
+    tokio::try_join!(
+        check_last_stored_entry(&client, disk, installed, unix_millis),
+        check_newest_version(&client, saved, unix_millis),
+    )?;
+    Ok(())
+}
+
+fn describe_contradiction(backup: &Path) -> String {
+    format!("the groups have contradicted the results in {}; take another backup", backup.display())
 }
 
 /// Copies the results and the configuration history with its proposals, which every party has, and nothing else.
@@ -69,14 +111,19 @@ pub fn export_backup(backup: &Path, output_directory: &Path) -> anyhow::Result<(
     Ok(())
 }
 
-/// The copy gets its name once it is complete and verified, so an interrupted command can be
-/// repeated. A node would replace a damaged ledger by an empty one, and a checkpoint fail its results.
 fn copy_ledger(backup: &Path, directory: &Path, consortium: &Consortium) -> anyhow::Result<()> {
-    ensure!(
-        !Ledger::is_marked_contradicted(backup)?,
-        "the groups have contradicted the results in {}; take another backup",
-        backup.display()
-    );
+    copy_accepted_ledger(backup, directory, consortium, |_| Ok(()))
+}
+
+/// The copy gets its name once it is complete and verified, and `accept_copy` has succeeded. So an interrupted command can be
+/// repeated. A node would replace a damaged ledger by an empty one, and a checkpoint fail its results.
+fn copy_accepted_ledger(
+    backup: &Path,
+    directory: &Path,
+    consortium: &Consortium,
+    accept_copy: impl FnOnce(&dyn Disk) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    ensure!(!Ledger::is_marked_contradicted(backup)?, describe_contradiction(backup));
     let (source, temporary_directory) =
         (backup.join(LEDGER_DIRECTORY), directory.join(TEMPORARY_LEDGER_DIRECTORY));
     ignore_not_found(fs::remove_dir_all(&temporary_directory))?;
@@ -92,6 +139,7 @@ fn copy_ledger(backup: &Path, directory: &Path, consortium: &Consortium) -> anyh
                 "the findings of epoch {epoch} are damaged; only other processes can supply them"
             );
         }
+        accept_copy(&disk)?;
         anyhow::Ok(fs::rename(copy, directory.join(LEDGER_DIRECTORY))?)
     };
     // The removal frees the space on a full disk. The first error is the one to report.
@@ -116,7 +164,6 @@ mod tests {
     use sodalis_host::SystemHost;
     use sodalis_protocol::ledger::Outcome;
     use sodalis_protocol::testing::TestConsortium;
-    use tokio::sync::watch;
 
     use super::*;
 

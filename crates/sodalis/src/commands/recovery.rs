@@ -136,7 +136,9 @@ pub async fn run_command(Arguments { connection, action }: Arguments) -> anyhow:
     };
     match action {
         Action::Export { .. } => unreachable!("it needs no configuration, and has returned above"),
-        Action::Restore { backup } => restore_node(&config_path, backup.as_deref())?,
+        Action::Restore { backup } => {
+            tokio::task::block_in_place(|| restore_node(&config_path, backup.as_deref()))?;
+        }
         Action::Begin => {
             let epoch = call_own_group(&connect().await?, BeginRecovery).await?;
             println!("the group is suspended, and has the results before epoch {epoch}");
