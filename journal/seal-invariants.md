@@ -48,4 +48,18 @@ So the group waits until the next certificate is due at that rate, plus 2 s or a
 ## Tests
 
 `seal_invariants.rs` in `sodalis-simulation` checks all three invariants. Its grid has both numbers of groups, loads on the members' and on the nodes' links, slow evaluations, up to five slow members of 12, and outages.
-The simulation limits only whole machines, and its links are fair, so it cannot show how far TCP's losses spread the last uploads. That has not been measured on quiet machines. `seal_arrivals.rs` in `sodalis-protocol` has the exact times.
+The simulation limits only whole machines, and its links are fair, so it cannot show how far TCP's losses spread the last uploads. The next section measures that. `seal_arrivals.rs` in `sodalis-protocol` has the exact times.
+
+## On real links, against release 0.4.0
+
+Four groups and 10 healthy members ran as real processes with the default layout and timing. Only the members' packets to each node shared a limit, as on a site's uplink, so no copy backlog showed the load.
+Each run had five epochs at each rate, on four cores that lost 2% to 30% of their time to the hypervisor. The cells count the epochs that lack a member, the failed ones, and all.
+
+| Rate to a node, and the usual time to a result | Release 0.4.0 | The wait as long again as the majority's (be0565dd) | This rule |
+| --- | --- | --- | --- |
+| 20 Mbit/s, 7 s | 5, 0, 10 | 0, 0, 5 | 0, 0, 10 |
+| 15 Mbit/s, 9 s | 2, 0, 10 | 0, 0, 5 | 0, 0, 10 |
+| 11 Mbit/s, 10 to 16 s | 10, 0, 10 | 0, 3, 5 | 2, 0, 10 |
+
+Release 0.4.0 left out up to six members of an epoch, and withheld four epochs. In one of those, all gateways had missed their slots. This rule left out one member once, and two once.
+So it is far better for healthy members than the release. The longer wait left out nobody, but failed epochs instead, and lets one slow member do so. The rule stays, and so does its known issue.

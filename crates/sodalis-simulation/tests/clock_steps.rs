@@ -103,6 +103,40 @@ fn two_groups_that_restart_with_clocks_ahead_fail_no_future_epoch_while_the_thir
     });
 }
 
+/// Known issue: to those groups, this looks like their return from an outage.
+#[test]
+#[should_panic(expected = "the groups have failed a future epoch")]
+fn two_groups_that_restart_with_clocks_ahead_fail_no_future_epoch_while_the_third_is_down() {
+    check_cluster(5, async |cluster| {
+        cluster.nodes.c.iter().for_each(|node| node.kill_process());
+        set_clock_offset(cluster, &[], OFFSET_MILLIS);
+        restart_two_groups(cluster);
+        sleep(Duration::from_secs(150)).await;
+        let last_epoch = cluster.list_results(&cluster.gateways[0]).pop().unwrap().epoch;
+        let epoch = cluster.get_current_epoch();
+        assert!(last_epoch < epoch, "the groups have failed a future epoch: {last_epoch}");
+        epoch..epoch
+    });
+}
+
+/// Known issue: to those groups, this looks like a restart with clocks that are ahead.
+#[test]
+#[should_panic(expected = "the outage has no entries")]
+fn two_groups_that_return_from_an_outage_of_all_fail_its_epochs_within_the_result_deadline() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+        world.list_machines().iter().for_each(|machine| machine.kill_process());
+        sleep(Duration::from_secs(600)).await;
+        restart_two_groups(&cluster);
+        restart_machines(&cluster.gateways);
+        let epoch = cluster.get_current_epoch();
+        sleep(Duration::from_secs(40)).await;
+        let last_epoch = cluster.list_results(&cluster.gateways[0]).pop().unwrap().epoch;
+        assert!(last_epoch >= epoch, "the outage has no entries after epoch {last_epoch}");
+    });
+}
+
 /// The nodes of that group keep their estimate, so they do not vouch for their clocks.
 #[test]
 fn running_group_whose_clocks_step_back_delays_no_restart_of_the_other_two() {

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use sodalis_aggregator::peer_api::DeliverMessages;
 use sodalis_net::time::{
     ClockAccuracy, ClockReading, LocalTime, TimeEstimator, TimeReport, TimeRole,
 };
+use sodalis_protocol::member_api::{Submit, SubmitResponse};
+use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Epoch, GroupSet, Party};
+use sodalis_protocol::{Epoch, GroupId, GroupSet, Party};
+use sodalis_simulation::cluster::group_faults::GroupFault;
 use sodalis_simulation::cluster::{Cluster, ClusterOptions, ClusterShape};
-use sodalis_simulation::world::run_simulation;
+use sodalis_simulation::world::{alter_body, run_simulation};
 
 const FIRST_EPOCH: Epoch = TestConsortium::FIRST_EPOCH;
 
@@ -58,6 +62,92 @@ fn nodes_with_a_two_hundredth_of_their_cores_meet_the_result_deadline() {
 #[should_panic(expected = "the result deadline is missed")]
 fn nodes_with_a_thousandth_of_their_cores_meet_the_result_deadline() {
     assert_result_deadline(1_000, 0);
+}
+
+/// Group c gives the first member no acceptance. Returns the number of contributors of an epoch whose
+/// uploads start while group b is cut off for `flood_duration`.
+fn count_contributors_during_flood(flood_duration: Duration) -> usize {
+    let mut contributor_count = 0;
+    run_simulation(0, async |world| {
+        world.set_groups(GroupSet::FOUR);
+        let shape = ClusterShape { member_count: 7, ..ClusterShape::SMALLEST };
+        let cluster = Cluster::start_machines(&world, shape);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        world.set_interceptor(|envelope, message| {
+            if envelope.sender.identity.party == Party::Group(GroupId::C)
+                && (envelope.method, envelope.is_response) == (Submit::METHOD, true)
+            {
+                alter_body(message, |response| {
+                    if let SubmitResponse::Pending { acceptance, .. } = response {
+                        acceptance.take_if(|it| it.member == TestConsortium::get_member_name(0));
+                    }
+                });
+            }
+            Duration::ZERO
+        });
+        cluster.sleep_until_offset(-100).await;
+        let epoch = cluster.get_current_epoch();
+        GroupFault::CutOff.inject_into(&cluster, GroupId::B, flood_duration).await;
+        cluster.wait_for_result(epoch).await;
+        let results = cluster.list_results(&cluster.gateways[1]);
+        contributor_count = results.iter().find(|it| it.epoch == epoch).unwrap().contributors.len();
+    });
+    contributor_count
+}
+
+/// Known issue: without the flooded group, each certificate needs the faulty group's acceptance.
+#[test]
+#[should_panic(expected = "the faulty group has chosen the contributors")]
+fn group_that_floods_another_groups_link_excludes_no_member() {
+    assert_eq!(count_contributors_during_flood(Duration::ZERO), 7, "the control lacks a member");
+    let contributor_count = count_contributors_during_flood(Duration::from_secs(9));
+    assert_ne!(contributor_count, 6, "the faulty group has chosen the contributors");
+}
+
+/// Known issue: no group can tell which of its evaluators is at fault, so all must guess right at once.
+#[test]
+#[should_panic(expected = "failed: Some(Timeout)")]
+fn evaluators_whose_gates_are_lost_in_all_groups_fail_no_epoch() {
+    for indices in (0..27).map(|case| [case / 9, case / 3 % 3, case % 3]) {
+        let report = run_simulation(0, async |world| {
+            let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+            cluster.wait_for_result(FIRST_EPOCH).await;
+            let nodes = GroupSet::THREE.into_iter().zip(indices);
+            let addresses = Vec::from_iter(
+                nodes.map(|(group, index)| cluster.nodes[group][index].address.clone()),
+            );
+            world.set_interceptor(move |envelope, _| {
+                let is_lost = envelope.method == DeliverMessages::METHOD
+                    && addresses.contains(&envelope.sender.address);
+                Duration::from_secs(if is_lost { 60 } else { 0 })
+            });
+            let epoch = cluster.get_current_epoch();
+            cluster.check_promises(epoch..epoch + 1).await;
+        });
+        assert_eq!(report.violations, [""; 0], "indices={indices:?}");
+    }
+}
+
+/// Known issue: a group cannot tell its own evaluator's fault from that of a counterpart.
+#[test]
+#[should_panic(expected = "a healthy node is idle")]
+fn group_that_withholds_its_gates_in_one_epoch_idles_no_node_of_another_group() {
+    run_simulation(0, async |world| {
+        let cluster = Cluster::start_machines(&world, ClusterShape::SMALLEST);
+        cluster.wait_for_result(FIRST_EPOCH).await;
+        world.set_interceptor(|envelope, _| {
+            let is_withheld = envelope.method == DeliverMessages::METHOD
+                && envelope.sender.identity.party == Party::Group(GroupId::C);
+            Duration::from_secs(if is_withheld { 60 } else { 0 })
+        });
+        cluster.sleep_until_offset(-100).await;
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        world.set_interceptor(|_, _| Duration::ZERO);
+        cluster.wait_for_result(cluster.get_current_epoch() + 2).await;
+        let state = cluster.find_node(&cluster.nodes.a[0]).unwrap().get_state();
+        let weights = state.get_roster(GroupId::A).weights.values().last();
+        assert!(weights.is_none_or(|it| it.len() == 3), "a healthy node is idle: {weights:?}");
+    });
 }
 
 /// The responses cannot tell this from a right wall clock and delayed requests.

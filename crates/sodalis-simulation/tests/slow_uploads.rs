@@ -186,6 +186,62 @@ fn links_that_need_over_an_epoch_for_the_uploads_carry_every_second_epoch() {
     });
 }
 
+/// Known issue: each evaluation shares the links with the next epoch's uploads.
+#[test]
+#[should_panic(expected = "none of the 1 epochs")]
+fn links_that_need_an_epoch_for_the_uploads_carry_every_epoch() {
+    check_slow_links(0, GroupSet::THREE, 26.0, async |cluster| {
+        let epochs = TestConsortium::FIRST_EPOCH..TestConsortium::FIRST_EPOCH + 2;
+        cluster.wait_for_result(epochs.end).await;
+        cluster.check_progress(epochs, 1);
+    });
+}
+
+/// Known issue: the spare must receive every share.
+#[test]
+#[should_panic(expected = "none of the 1 epochs")]
+fn loss_of_a_primary_during_long_uploads_fails_no_epoch() {
+    for offset_millis in [4_000, 6_000, 2_000] {
+        check_slow_links(0, GroupSet::FOUR, 36.0, async |cluster| {
+            cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+            cluster.sleep_until_offset(-100).await;
+            let epoch = cluster.get_current_epoch();
+            cluster.sleep_until_offset(offset_millis).await;
+            cluster.nodes.b.iter().for_each(|node| node.kill_process());
+            cluster.wait_for_result(epoch + 1).await;
+            cluster.check_progress(epoch..epoch + 2, 1);
+        });
+    }
+}
+
+/// Known issue: a member that has sent the lost primary's components in full must send them to the spare.
+#[test]
+#[should_panic(expected = "the member without a reserve is left out")]
+fn loss_of_a_primary_leaves_out_no_member_whose_link_has_no_reserve() {
+    for index in 0..3 {
+        run_simulation(0, async |world| {
+            world.set_groups(GroupSet::FOUR);
+            let shape = ClusterShape { member_count: 7, ..ClusterShape::SMALLEST };
+            let options = ClusterOptions { layout_size: LayoutSize::Small, has_collectors: false };
+            let cluster = Cluster::start_with_capacity(&world, shape, options);
+            let gateway = &cluster.gateways[index];
+            gateway.conditions.send_modify(|it| it.link_mbit_per_second = Some(26.0));
+            let count_contributors = async |epoch| {
+                cluster.wait_for_result(epoch).await;
+                let results = cluster.list_results(&cluster.gateways[6]);
+                results.iter().find(|it| it.epoch == epoch).unwrap().contributors.len()
+            };
+            let epoch = TestConsortium::FIRST_EPOCH + 1;
+            assert_eq!(count_contributors(epoch).await, 7, "index={index}: the control fails");
+            cluster.sleep_until_offset(-100).await;
+            cluster.sleep_until_offset(1_500).await;
+            cluster.nodes.b.iter().for_each(|node| node.kill_process());
+            let count = count_contributors(epoch + 1).await;
+            assert_eq!(count, 7, "index={index}: the member without a reserve is left out");
+        });
+    }
+}
+
 fn check_losses_of_a_primary(seed: u64) {
     [2_000, 3_000, 4_000].into_par_iter().for_each(|offset_millis| {
         check_slow_links(seed, GroupSet::FOUR, 44.0, async |cluster| {

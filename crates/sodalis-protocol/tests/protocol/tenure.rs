@@ -52,6 +52,16 @@ fn each_operator_has_only_its_own_epochs_and_authorities() {
     }
 }
 
+/// Known issue: a certificate names the group, and not its operator.
+#[test]
+#[should_panic(expected = "two operators identify the group")]
+fn one_operator_identifies_a_group_while_its_handover_is_pending() {
+    let (history, first_epoch) = record_handover(GroupSet::FOUR);
+    let authorities = history.get_trust_set(history.get_start_millis(first_epoch) - 1).authorities;
+    let authority_count = authorities.iter().filter(|(party, _)| *party == PARTY).count();
+    assert!(authority_count <= 1, "two operators identify the group: {authorities:?}");
+}
+
 #[test]
 fn group_that_no_version_lists_has_no_epoch() {
     let (history, first_epoch) = record_handover(GroupSet::THREE);
