@@ -14,7 +14,7 @@ It read the diff of each crate's `src`, without unit tests and imports.
 
 It then read the added lines of the same crates from `be0565dd` to `51b26492`, in the same way. Four of those commits are its own fixes:
 `9ea2a881`, `6d803d7e`, `cd517207` and `51b26492`.
-Another independent model read the first two. It found that the second made votes [show the member's outbound rate](bugs/subsampling-lists-innocents.md), which was then removed. Nobody else has read the last two.
+Another independent model read the first two. It found that the second made votes [show the member's outbound rate](bugs/subsampling-lists-innocents.md), which was then removed. A third read all commits from `0f7686de` to `53230357`, which include the last two. It found no new dependence of a size or a partial mark, and the last finding below.
 
 It did not read the checker, the simulation, the generator, the testbed or the replay, which no member runs in production. It wrote no new prober against the flood rules.
 
@@ -27,6 +27,7 @@ It did not read the checker, the simulation, the generator, the testbed or the r
 | A member's FlowSpec rules have the source ports of its own reflections, which its upstream sees | Intended, and now in the manual |
 | The end of an unattributed stream flood's alert (`running_floods.rs`) compares two excesses without secret noise, so a prober's flood may show a change of that prefix's ordinary rate | Only read. It has the form of the known leak of the crowd rule |
 | The adjustment of weights copies the report, so a loaded member is late slightly sooner | Part of the lateness leak |
+| A prober's votes show for each /24 whether a full link subsamples it, and whether it samples the member's requests. The shares of the link have no secret noise | Only read, and open. Without those two signals, subsampling [lists innocent servers](bugs/subsampling-lists-innocents.md) |
 
 ## No dependence found
 

@@ -45,10 +45,10 @@ impl NoiseKey {
         Self(*blake3::keyed_hash(&self.0, &[subkey as u8]).as_bytes())
     }
 
-    /// Returns a standard normal value, which is independent for each pair of arguments.
-    pub fn draw_normal(&self, epoch: Epoch, key: u64) -> f64 {
+    /// Returns two independent standard normal values, which are also independent for each pair of arguments.
+    pub fn draw_normals(&self, epoch: Epoch, key: u64) -> [f64; 2] {
         let [radius, angle] = self.draw_uniform([epoch.0, key, 0]);
-        (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos()
+        [f64::cos, f64::sin].map(|project| (-2.0 * radius.ln()).sqrt() * project(TAU * angle))
     }
 
     /// Returns a value of `range` for `limit`. Ordinary traffic counts towards it, so a prober could

@@ -171,6 +171,8 @@ struct Alert {
     rate: Volume,
     /// The part of `rate` that flowed in `epoch` and in each one before it.
     history: Vec<Volume>,
+    /// Replaces the noise in the packets of `history` by [`Surge::sum_noise`].
+    sum_factor: f32,
     /// The first and the last epoch in which the flood's newly exported packets flowed.
     flow_epochs: [Epoch; 2],
     is_spoofed: bool,
@@ -213,7 +215,8 @@ impl Alert {
         let indices = Vec::from_iter(buckets.list_arrival_indices().filter(is_flooded));
         let flow_epochs = [indices.last(), indices.first()]
             .map(|index| Epoch(epoch.0.saturating_sub(index.map_or(0, |&it| it as u64))));
-        Self { epoch, vector, rate, history, flow_epochs, is_spoofed, slower: None }
+        let sum_factor = (excess.packets + surge.sum_noise) / rate.packets.max(1.0);
+        Self { epoch, vector, rate, history, sum_factor, flow_epochs, is_spoofed, slower: None }
     }
 
     /// Returns the epochs that its records took to arrive.
@@ -301,6 +304,7 @@ impl Alerts {
             let surge = Surge {
                 excess: part.find_peak(),
                 noise_factor: 1.0,
+                sum_noise: 0.0,
                 initial_packets: None,
                 ..*surge
             };
@@ -326,7 +330,8 @@ impl Alerts {
         // The order of the sums must not depend on the hash table.
         let mut alerts = Vec::from_iter(&self.held);
         alerts.sort_unstable_by_key(|(key, _)| **key);
-        let mut totals = HashMap::default();
+        let (mut totals, mut alerts_by_vector) =
+            (HashMap::default(), HashMap::<_, Vec<_>>::default());
         for ((key, _), alert) in alerts {
             let prefix = key.get_destination().to_network::<F>();
             let empty = (Volume::ZERO, alert.epoch, alert.flow_epochs, false);
@@ -340,9 +345,11 @@ impl Alerts {
             if alert.is_spoofed {
                 output.report.activity.spoofed_floods.insert_flag(alert.vector);
             }
-            let mut history = vec![Volume::ZERO; epoch.0.wrapping_sub(fullest.epoch.0) as usize];
-            history.extend(&fullest.history);
-            add_elements(output.flood_histories.entry(alert.vector).or_default(), &history);
+            alerts_by_vector.entry(alert.vector).or_default().push(fullest);
+        }
+        for (vector, alerts) in alerts_by_vector {
+            let history = sum_histories(&alerts, epoch);
+            add_elements(output.flood_histories.entry(vector).or_default(), &history);
         }
         for ((prefix, vector), (rate, last_epoch, flow_epochs, spoofed)) in totals {
             let FloodTotals { packets_per_second, bits_per_second } =
@@ -358,6 +365,24 @@ impl Alerts {
             });
         }
     }
+}
+
+/// Returns the total of `alerts` in `epoch` and in each one before it, which is at least their heaviest.
+///
+/// A light flood has an alert only if the noise has lowered its threshold, and the same noise raises its rate. That
+/// bias would add up, so a sum has other noise of the same size.
+fn sum_histories(alerts: &[&Alert], epoch: Epoch) -> Vec<Volume> {
+    let mut totals = Vec::<[Volume; 2]>::new();
+    for alert in alerts {
+        let age = epoch.0.wrapping_sub(alert.epoch.0) as usize;
+        totals.resize(totals.len().max(age + alert.history.len()), [Volume::ZERO; 2]);
+        let factor = if alerts.len() > 1 { alert.sum_factor } else { 1.0 };
+        for ([sum, heaviest], &volume) in totals[age..].iter_mut().zip(&alert.history) {
+            *sum += Volume { packets: factor * volume.packets, ..volume };
+            *heaviest = heaviest.combine_with(volume, f32::max);
+        }
+    }
+    totals.into_iter().map(|[sum, heaviest]| sum.combine_with(heaviest, f32::max)).collect()
 }
 
 fn find_peak_rates(volumes: &[Volume], rules: &Rules) -> FloodTotals {

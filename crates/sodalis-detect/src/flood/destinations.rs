@@ -57,6 +57,8 @@ pub struct Surge {
     /// The destination's flood threshold, times `noise_factor`.
     pub threshold: Volume,
     pub noise_factor: f32,
+    /// The packets that it adds as noise to a sum of floods. Unlike `noise_factor`, it decides no alert.
+    pub sum_noise: f32,
     /// The packets of the traffic in a warm-up, if they reach the threshold by themselves.
     pub initial_packets: Option<f32>,
     /// Whether the traffic in a warm-up is taken to be ordinary.
@@ -390,9 +392,10 @@ impl Destinations {
             }
             let destination = key.get_destination();
             let nominal = rules.get_flood_threshold::<F>(destination);
-            let deviations = noise_key.draw_normal(epoch, key.0);
-            let noise = deviations.clamp(-MAX_NOISE_DEVIATIONS, MAX_NOISE_DEVIATIONS)
-                * rules.flood_noise_packets;
+            let [noise, sum_noise] = noise_key.draw_normals(epoch, key.0).map(|deviations| {
+                deviations.clamp(-MAX_NOISE_DEVIATIONS, MAX_NOISE_DEVIATIONS)
+                    * rules.flood_noise_packets
+            });
             let noise_factor = (1.0 + noise as f32 / nominal.packets).max(MIN_NOISE_FACTOR);
             let threshold = nominal * noise_factor;
             let baseline = traffic.baseline + traffic.compute_initial_rise(key, nominal);
@@ -417,6 +420,7 @@ impl Destinations {
                 excess,
                 threshold,
                 noise_factor,
+                sum_noise: sum_noise as f32,
                 initial_packets,
                 trusts_warm_up,
                 rejected_packets,

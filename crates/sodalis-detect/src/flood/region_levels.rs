@@ -277,6 +277,7 @@ mod tests {
             excess: threshold,
             threshold,
             noise_factor: 1.0,
+            sum_noise: 0.0,
             initial_packets: None,
             trusts_warm_up: true,
             rejected_packets: 0.0,

@@ -118,3 +118,22 @@ fn rate_of_a_region_excludes_its_flooded_prefixes() {
         assert_rates(&output, 350_000, 350_000);
     }
 }
+
+#[test]
+fn noise_of_many_light_floods_does_not_raise_their_total() {
+    for (vector, prefix_rate) in
+        [(Vector::Dns, 20_000), (Vector::Dns, 40_000), (Vector::Syn, 20_000), (Vector::Syn, 90_000)]
+    {
+        let mut member = create_idle_member();
+        let create_records = |index| {
+            let dst_addr = [198, 18, index, 1].into();
+            let records = create_senders(vector, 45 + index, 4, prefix_rate / 4).into_iter();
+            records.map(move |record| FlowRecord { dst_addr, ..record })
+        };
+        let run_epoch =
+            |_| member.run_epoch((0..40).flat_map(create_records)).evidence.flood_totals;
+        let rates = Vec::from_iter((0..30).map(run_epoch).map(|it| it.packets_per_second));
+        let ratio = rates[6..].iter().sum::<u64>() as f64 / (24 * 40 * prefix_rate) as f64;
+        assert!((0.7..1.1).contains(&ratio), "{vector} prefix_rate={prefix_rate}: {rates:?}");
+    }
+}
