@@ -19,7 +19,7 @@
 //! votes only in a new [incarnation](crate::incarnation), which tells the state machine so. It first
 //! also asks the voters that other parties know, because all of its own may be former ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -41,10 +41,12 @@ use crate::types::{Entry, LogId, Membership, NodeId, Vote};
 /// How long voters without a log wait for silent ones that only the other groups know, which may be booting.
 const OTHER_VOTER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Recovers the node. Returns the log id that a candidate needs for this node's vote.
+/// Recovers the node. Returns the log id that a candidate needs for this node's vote. It never takes the log of
+/// the [second group](crate::rival_group) with `rival_voters`.
 pub async fn recover_node<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
+    rival_voters: &BTreeSet<NodeId>,
 ) -> io::Result<LogId> {
     let timeouts = node.config.timeouts;
     let mut last_warning = Instant::now();
@@ -57,7 +59,8 @@ pub async fn recover_node<S: StateMachine>(
     loop {
         let further_nodes =
             Vec::from_iter(known_leader.clone().into_iter().chain(other_voters.clone()));
-        let survey = survey_voters(node, log_store, &further_nodes).await;
+        let mut survey = survey_voters(node, log_store, &further_nodes).await;
+        survey.ignore_logs(rival_voters);
         let outcome = match node.is_log_obsolete.send_replace(false) {
             true => Some(Err("the group has lost entries that this node has applied".to_owned())),
             false => match join_leader(node, log_store, &survey).await {

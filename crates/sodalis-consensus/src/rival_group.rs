@@ -89,8 +89,8 @@ pub async fn yield_to_rival_group<S: StateMachine>(node: &Node<S>, request: Yiel
     }
 }
 
-/// Returns once the group to which this node has yielded, if any, has had no majority in two polls.
-pub async fn wait_for_end_of_rival_group<S: StateMachine>(node: &Node<S>) {
+/// Returns the voters of the group to which this node has yielded, if any, once they have had no majority in two polls.
+pub async fn wait_for_end_of_rival_group<S: StateMachine>(node: &Node<S>) -> BTreeSet<NodeId> {
     let (voters, mut silent_poll_count) = (node.rival_voters.send_replace(BTreeSet::new()), 0);
     while !voters.is_empty() && silent_poll_count < 2 {
         sleep(node.config.timeouts.proposal).await;
@@ -103,4 +103,5 @@ pub async fn wait_for_end_of_rival_group<S: StateMachine>(node: &Node<S>) {
             );
         }
     }
+    voters.into_iter().map(|(name, _)| NodeId(name)).collect()
 }

@@ -24,6 +24,16 @@ impl Survey {
         logs.max_by_key(|log| &log.last_log_id).expect("a survey includes the node's own report")
     }
 
+    /// Takes each other node whose log has one of `voters` for one that starts from an empty disk.
+    pub fn ignore_logs(&mut self, voters: &BTreeSet<NodeId>) {
+        for (_, report) in self.reports.iter_mut().filter(|(id, _)| **id != self.own_id) {
+            if report.log.membership.voter_ids().any(|voter| voters.contains(&voter)) {
+                report.log = LogSummary::default();
+                (report.is_leader, report.is_caught_up) = (false, false);
+            }
+        }
+    }
+
     pub fn get_highest_leader_id(&self) -> Option<&LeaderId<u64, NodeId>> {
         self.reports.values().filter_map(|report| Some(&report.log.vote.as_ref()?.leader_id)).max()
     }

@@ -192,43 +192,92 @@ fn wiped_former_voters_that_boot_with_their_successors_join_them() {
     }
 }
 
-/// This harness has no rosters, so the test makes the call of a leader whose roster conflicts.
+/// Starts former voters in a partition, ends that, and returns them once they have yielded to `group`. This harness has
+/// no rosters, so it makes the call of a leader whose roster conflicts.
+async fn start_yielding_voters(world: &World, group: &RaftGroup) -> [Arc<Machine>; 3] {
+    group.check_recovery().await;
+    let former_voters = start_former_voters(world);
+    set_partitioned(world, &former_voters, &group.machines, true);
+    wait_until_ready(world, &former_voters, 60).await;
+    for _ in 0..10 {
+        assert!(group.propose_record(0).await);
+    }
+    set_partitioned(world, &former_voters, &group.machines, false);
+    sleep(Duration::from_secs(10)).await;
+
+    let replica = group.get_replica(0).unwrap();
+    let (status, candidates) =
+        (replica.get_status(), map_addresses(&["former1", "former2", "former3"]));
+    replica.suspend_shorter_group(candidates.into_iter().collect()).await;
+    sleep(Duration::from_secs(1)).await;
+    let is_any_ready = || former_voters.iter().any(|machine| machine.is_ready());
+    let duration = world.wait_until(Duration::from_secs(120), is_any_ready).await;
+    assert_eq!(duration, None, "two Raft groups run");
+    assert_eq!(replica.get_status().term, status.term, "the successors were disturbed");
+    assert_eq!(replica.get_status().members, status.members);
+    assert!(group.propose_record(0).await);
+    former_voters
+}
+
+fn set_partitioned(
+    world: &World,
+    first: &[Arc<Machine>],
+    second: &[Arc<Machine>],
+    is_blocked: bool,
+) {
+    for (first, second) in first.iter().flat_map(|it| repeat(it).zip(second)) {
+        world.set_link_blocked(first, second, is_blocked);
+    }
+}
+
 #[test]
 fn former_voters_that_start_in_a_partition_yield_for_as_long_as_the_longer_log_runs() {
     check_seeds(async |world| {
         let group = RaftGroup::new(&world, 3, 0);
-        group.check_recovery().await;
-        let former_voters = start_former_voters(&world);
-        let set_partitioned = |is_blocked| {
-            for (former, voter) in
-                former_voters.iter().flat_map(|it| repeat(it).zip(&group.machines))
-            {
-                world.set_link_blocked(former, voter, is_blocked);
-            }
-        };
-        set_partitioned(true);
-        wait_until_ready(&world, &former_voters, 60).await;
-        for _ in 0..10 {
-            assert!(group.propose_record(0).await);
-        }
-        set_partitioned(false);
-        sleep(Duration::from_secs(10)).await;
-
-        let replica = group.get_replica(0).unwrap();
-        let (term, candidates) =
-            (replica.get_status().term, map_addresses(&["former1", "former2", "former3"]));
-        replica.suspend_shorter_group(candidates.into_iter().collect()).await;
-        sleep(Duration::from_secs(1)).await;
-        let is_any_ready = || former_voters.iter().any(|machine| machine.is_ready());
-        let duration = world.wait_until(Duration::from_secs(120), is_any_ready).await;
-        assert_eq!(duration, None, "two Raft groups run");
-        assert_eq!(replica.get_status().term, term, "the successors were disturbed");
-        assert!(group.propose_record(0).await);
-
-        drop(replica);
+        let former_voters = start_yielding_voters(&world, &group).await;
         group.machines.iter().for_each(|machine| machine.cut_power());
         wait_until_ready(&world, &former_voters, 20).await;
     });
+}
+
+/// With `has_outage`, the other group first loses its majority for 20 s. `restarted_count` of the yielding voters join it.
+fn check_resumption_after_yielding(has_outage: bool, restarted_count: usize) {
+    check_seeds(async |world| {
+        // Its restart gives the longer log the higher term too.
+        let group = RaftGroup::new(&world, 3, 0);
+        group.check_recovery().await;
+        group.machines.iter().for_each(|machine| machine.cut_power());
+        let voters = start_yielding_voters(&world, &group).await;
+        if has_outage {
+            group.machines[..2].iter().for_each(|machine| machine.cut_power());
+            sleep(Duration::from_secs(20)).await;
+            group.check_recovery().await;
+        }
+        for voter in &voters[..restarted_count] {
+            voter.cut_power();
+            voter.start_process();
+        }
+        sleep(Duration::from_secs(20)).await;
+        group.machines.iter().for_each(|machine| machine.cut_power());
+        sleep(Duration::from_secs(30)).await;
+        assert!(voters.iter().all(|it| it.is_ready()), "the yielding group has not resumed");
+    });
+}
+
+#[test]
+fn yielding_voters_resume_after_an_outage_of_the_other_group() {
+    check_resumption_after_yielding(true, 0);
+}
+
+#[test]
+fn yielding_voters_resume_after_a_restart_of_one() {
+    check_resumption_after_yielding(false, 1);
+}
+
+#[test]
+#[should_panic(expected = "the yielding group has not resumed")]
+fn yielding_voters_resume_after_a_restart_of_most() {
+    check_resumption_after_yielding(false, 2);
 }
 
 #[test]

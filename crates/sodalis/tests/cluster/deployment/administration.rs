@@ -169,13 +169,18 @@ fn one_of_two_raft_groups_yields_until_the_operator_stops_the_other() {
     (1..=3).for_each(|number| deployment.wait_for_node(operator, number));
     signal_successors(&deployment, Signal::SIGCONT);
     // Either log can be the longer one.
-    wait_until("the nodes of one group yield", || {
-        let has_yielded = |number| {
-            let path = deployment.guide.get_path(&format!("first/a{number}/log"));
-            fs::read_to_string(path).unwrap().contains("stop one of the two")
-        };
-        ((1..=3).all(has_yielded) || (4..=6).all(has_yielded)).then_some(())
+    let has_yielded = |number| {
+        let path = deployment.guide.get_path(&format!("first/a{number}/log"));
+        fs::read_to_string(path).unwrap().contains("stop one of the two")
+    };
+    let mut other_numbers = wait_until("the nodes of one group yield", || {
+        let groups = [(1..=3, 4..=6), (4..=6, 1..=3)];
+        groups
+            .into_iter()
+            .find_map(|(mut numbers, others)| numbers.all(has_yielded).then_some(others))
     });
+    deployment.wait_for_all_members(deployment.get_current_epoch());
+    assert!(!other_numbers.any(has_yielded), "both groups have yielded");
     deployment.kill_group(operator);
     list_nodes(&deployment, operator, &|it| it.contains("leader") && it.contains("a4"));
     deployment.wait_for_healthy_groups();
