@@ -71,12 +71,20 @@ pub async fn suspend_shorter_group<S: StateMachine>(
     tracing::error!(rival_voters = ?list_voters(&rival_log), "a second Raft group runs for this party");
     let mut logs = [rival_log, own_log];
     logs.sort_by_key(get_length);
-    let request = YieldToRivalGroup { voters: list_voters(&logs[1]) };
-    let calls = logs[0].membership.nodes().map(|(node_id, address)| {
+    send_yield_requests(node, &logs[0], list_voters(&logs[1])).await;
+}
+
+/// Asks the nodes of `log` to yield to `voters`.
+async fn send_yield_requests<S: StateMachine>(
+    node: &Node<S>,
+    log: &LogSummary,
+    voters: BTreeSet<(Name, String)>,
+) {
+    let request = YieldToRivalGroup { voters };
+    let calls = log.membership.nodes().map(|(node_id, address)| {
         let timeout = node.config.timeouts.get_write_timeout() * 2;
         node.network.call_process(node_id, address, request.clone(), timeout)
     });
-    // A node that misses the call is asked again as long as its group disturbs the other.
     join_all(calls).await;
 }
 
@@ -90,7 +98,10 @@ pub async fn yield_to_rival_group<S: StateMachine>(node: &Node<S>, request: Yiel
 }
 
 /// Returns the voters of the group to which this node has yielded, if any, once they have had no majority in two polls.
-pub async fn wait_for_end_of_rival_group<S: StateMachine>(node: &Node<S>) -> BTreeSet<NodeId> {
+pub async fn wait_for_end_of_rival_group<S: StateMachine>(
+    node: &Node<S>,
+    own_log: &LogSummary,
+) -> BTreeSet<NodeId> {
     let (voters, mut silent_poll_count) = (node.rival_voters.send_replace(BTreeSet::new()), 0);
     while !voters.is_empty() && silent_poll_count < 2 {
         sleep(node.config.timeouts.proposal).await;
@@ -101,6 +112,8 @@ pub async fn wait_for_end_of_rival_group<S: StateMachine>(node: &Node<S>) -> BTr
                 ?voters,
                 "a second Raft group runs for this party; stop one of the two"
             );
+            // A node that has missed the request gets no other once its group has no leader.
+            send_yield_requests(node, own_log, voters.clone()).await;
         }
     }
     voters.into_iter().map(|(name, _)| NodeId(name)).collect()

@@ -79,7 +79,7 @@ async fn run_instance<S: StateMachine>(
     node: &Node<S>,
     log_store: &LogStore,
 ) -> Result<Infallible, InstanceError> {
-    let rival_voters = wait_for_end_of_rival_group(node).await;
+    let rival_voters = wait_for_end_of_rival_group(node, &log_store.summarize_log()).await;
     let min_candidate_log_id = recover_node(node, log_store, &rival_voters).await?;
     let raft = Raft::new(
         node.config.get_node_id(),

@@ -208,8 +208,16 @@ async fn start_yielding_voters(world: &World, group: &RaftGroup) -> [Arc<Machine
     let replica = group.get_replica(0).unwrap();
     let (status, candidates) =
         (replica.get_status(), map_addresses(&["former1", "former2", "former3"]));
-    replica.suspend_shorter_group(candidates.into_iter().collect()).await;
-    sleep(Duration::from_secs(1)).await;
+    // One of them misses the request. If that is their leader, all do.
+    for missing_voter in former_voters.chunks(1) {
+        if former_voters.iter().all(|machine| machine.is_ready()) {
+            set_partitioned(world, missing_voter, &group.machines, true);
+            replica.suspend_shorter_group(candidates.clone().into_iter().collect()).await;
+            sleep(Duration::from_secs(1)).await;
+            set_partitioned(world, missing_voter, &group.machines, false);
+        }
+    }
+    sleep(Duration::from_secs(10)).await;
     let is_any_ready = || former_voters.iter().any(|machine| machine.is_ready());
     let duration = world.wait_until(Duration::from_secs(120), is_any_ready).await;
     assert_eq!(duration, None, "two Raft groups run");
