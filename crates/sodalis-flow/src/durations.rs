@@ -141,7 +141,16 @@ impl DurationTable {
             .map_or(stated_millis, |(flow, elapsed)| {
                 let min_millis =
                     if is_first_period(&flow, elapsed) { 0 } else { flow.period_millis };
-                elapsed.max(min_millis).min(stated_millis)
+                let max_millis = elapsed.max(min_millis).min(stated_millis);
+                let end_gap_millis = end_unix_millis.saturating_sub(flow.end_unix_millis);
+                if is_active_for(max_millis) || end_gap_millis < TOLERANCE_MILLIS {
+                    return max_millis;
+                }
+                // A flow's last record covers less than a period. It may still be of a parallel flow, so a
+                // shorter duration must not raise its rate above that of the previous record.
+                let steady_millis = u64::from(flow.duration_millis).saturating_mul(packets)
+                    / u64::from(flow.packets.max(1));
+                end_gap_millis.max(steady_millis).min(max_millis.into()) as u32
             });
         self.has_continuations |= is_later_export && stated_millis != duration_millis;
         let is_active = is_active_for(duration_millis);

@@ -14,6 +14,7 @@ use crate::record_times::{
 };
 use crate::selection::SelectionState;
 use crate::shared_flows::SharedFlowTable;
+use crate::unmetered_fields::UnmeteredFields;
 use crate::{Coverage, DirectionFilter, ExporterHealth, ExporterId, ExporterSettings, FlowRecord};
 
 /// The highest default of a known device, that of Arista's sFlow agent.
@@ -67,6 +68,7 @@ pub(crate) struct Exporter {
     /// Whether it has metered some flow both on ingress and on egress.
     has_duplicates: bool,
     pub duration_check: DurationCheck,
+    unmetered_fields: UnmeteredFields,
     allows_inference: bool,
     first_arrival_unix_millis: Option<u64>,
     /// The datagrams and rows so far.
@@ -80,6 +82,7 @@ impl Exporter {
             settings_hash: settings.hash_rate_settings(),
             settings,
             duration_check: DurationCheck::default(),
+            unmetered_fields: UnmeteredFields::default(),
             health,
             sends_sflow: false,
             selection_state: SelectionState::default(),
@@ -127,6 +130,9 @@ impl Exporter {
         tables: &mut RecordTables,
         address_space: Option<&AddressSpace>,
     ) {
+        if self.allows_inference {
+            self.unmetered_fields.remove_fields(&mut records[first_index..]);
+        }
         if self.settings.filters_records() {
             let removed =
                 records.extract_if(first_index.., |new| !self.settings.accepts_record(new));

@@ -7,6 +7,7 @@
 mod address_space;
 mod agent_drops;
 mod bounded_map;
+mod byte_layers;
 mod cursor;
 mod datagram;
 mod decoder;
@@ -30,8 +31,10 @@ mod shared_flows;
 mod templated;
 #[cfg(feature = "test-encoders")]
 pub mod testing;
+mod unmetered_fields;
 mod uptime;
 
+pub use byte_layers::is_video_length;
 pub use decoder::Decoder;
 pub use error::DatagramError;
 pub use file::{BatchDetails, FileError, FileFormat, FlowFile, RecordOrigin, is_flow_file};

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use sodalis_flow::FlowRecord;
 use sodalis_flow::protocol::{ICMP, ICMPV6, TCP, UDP};
+use sodalis_flow::{FlowRecord, is_video_length};
 use sodalis_sketch::Vector;
 
 use crate::count::classify::{
@@ -214,12 +214,11 @@ pub fn is_stream_port(port: u16) -> bool {
 }
 
 /// Returns whether UDP to `port` is syslog, a flow export, RTP, iperf or Aspera, or has the length of a
-/// video feed: seven MPEG transport packets, by themselves or in RTP or SRT, over either IP version.
+/// video feed.
 #[inline]
 fn is_one_way_feed(port: u16, packet_bytes: u16) -> bool {
     matches!(port, 514 | 2055 | 4739 | 5001 | 5004 | 5201 | 6343 | 33_001)
-        || (port >= FIRST_UNPRIVILEGED_PORT
-            && matches!(packet_bytes, 1344 | 1356 | 1360 | 1364 | 1376 | 1380))
+        || (port >= FIRST_UNPRIVILEGED_PORT && is_video_length(packet_bytes.into()))
 }
 
 /// Returns whether many legitimate peers or game clients all send from UDP `port`.

@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use super::source::{Input, RecordSource};
 use super::text::{LineReader, parse_address, parse_protocol, parse_time};
+use crate::byte_layers::{ETHERNET_HEADER_BYTES, TAG_BYTES};
 use crate::health::SkipReason;
 use crate::{Decoder, FlowRecord};
 
@@ -44,6 +45,15 @@ struct Message {
     sampling_rate: Option<u32>,
     #[serde(alias = "InIf")]
     in_if: Option<u32>,
+    /// A mapping file can change the types of these four fields.
+    #[serde(alias = "SrcMac", default)]
+    src_mac: Value,
+    #[serde(alias = "VlanId", default)]
+    vlan_id: Value,
+    #[serde(alias = "MplsLabel", default)]
+    mpls_label: Value,
+    #[serde(rename = "MPLSCount", alias = "MplsCount", default)]
+    mpls_count: Value,
     time_flow_start_ns: Option<Value>,
     time_flow_end_ns: Option<Value>,
     time_received_ns: Option<Value>,
@@ -79,19 +89,36 @@ impl RecordSource for Goflow2Source {
             })?;
             let exporter = message.sampler_address.as_deref().and_then(parse_address);
             let exporter = exporter.unwrap_or(IpAddr::V4(Ipv4Addr::UNSPECIFIED));
-            decoder.admit_record(
-                exporter,
-                message.flow_type == "SFLOW_5" || message.flow_type == 1,
-                convert_time(&message.time_received_ns, message.received_seconds)?,
-                message.convert_to_record()?.ok_or(SkipReason::NotIp),
-                records,
-            );
+            let is_sflow = message.flow_type == "SFLOW_5" || message.flow_type == 1;
+            let received = convert_time(&message.time_received_ns, message.received_seconds)?;
+            let mut record = message.convert_to_record()?.ok_or(SkipReason::NotIp);
+            if let Ok(record) = &mut record
+                && is_sflow
+                && decoder.allows_inference()
+                && let Some(header_bytes) = message.count_link_bytes()
+            {
+                record.remove_link_overhead(header_bytes);
+            }
+            decoder.admit_record(exporter, is_sflow, received, record, records);
             Ok(())
         })
     }
 }
 
 impl Message {
+    /// Returns the length of the link headers in the `bytes` of an sFlow sample.
+    fn count_link_bytes(&self) -> Option<u64> {
+        // A sample without an Ethernet header states the IP length.
+        if self.src_mac == "00:00:00:00:00:00" || self.src_mac == 0 {
+            return None;
+        }
+        let label_count = self.mpls_label.as_array().map(|labels| labels.len() as u64);
+        let label_count = label_count.max(self.mpls_count.as_u64()).unwrap_or(0);
+        let tag_count =
+            label_count.min(u8::MAX.into()) + u64::from(self.vlan_id.as_u64() > Some(0));
+        Some(ETHERNET_HEADER_BYTES + TAG_BYTES * tag_count)
+    }
+
     /// Returns `None` for a sample of a frame without an IP packet.
     fn convert_to_record(&self) -> Result<Option<FlowRecord>, String> {
         if self.src_addr.is_empty() && self.dst_addr.is_empty() {

@@ -59,6 +59,7 @@ pub(super) enum Field {
     SectionLength,
     FrameType,
     FrameLength,
+    LinkHeaderLength,
     SamplerId,
     SamplingInterval,
     RandomInterval,
@@ -166,6 +167,26 @@ const COUNTERS: [(u16, Field, Format); 22] = [
     (134, Field::Bytes, Format::Total),
 ];
 
+/// `dot1qVlanId`. Unlike `vlanId`, a value other than 0 shows that the frames have a tag.
+pub(super) const VLAN_TAG_ELEMENT: u16 = 243;
+
+/// The first header that a byte counter includes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ByteLayer {
+    Link,
+    Ip,
+    /// No header: it counts the payload of TCP or UDP.
+    Payload,
+}
+
+pub(super) fn get_byte_layer(element: u16) -> ByteLayer {
+    match element {
+        352 | 353 | 417 | 420 => ByteLayer::Link,
+        231 | 401 => ByteLayer::Payload,
+        _ => ByteLayer::Ip,
+    }
+}
+
 pub(super) fn find_usage(element: u16, version: Version) -> Option<Usage> {
     use Field::*;
     use Format::*;
@@ -210,7 +231,7 @@ pub(super) fn find_usage(element: u16, version: Version) -> Option<Usage> {
         34 => only(SamplingInterval),
         48 | 302 => only(SamplerId),
         50 => only(RandomInterval),
-        58 | 243 => only(Vlan),
+        58 | VLAN_TAG_ELEMENT => only(Vlan),
         61 => only(Direction),
         88 => only(FragmentOffset),
         102 | 409 => only(SectionOffset),
@@ -248,6 +269,7 @@ pub(super) fn find_usage(element: u16, version: Version) -> Option<Usage> {
         // Early versions of Cisco ASA use the second number.
         233 | 40_005 => only(FirewallEvent),
         239 => only(BiflowDirection),
+        240 => only(LinkHeaderLength),
         252 => ranked(InputInterface, 1),
         305 => only(PacketInterval),
         306 => only(PacketSpace),

@@ -3,14 +3,15 @@
 
 use super::data::SetContext;
 use super::element::Field::{self, *};
-use super::element::Format;
+use super::element::{ByteLayer, Format};
 use super::flow_history::RecordTimes;
 use super::flow_table::{FlowTable, MAX_UNTIMED_TOTAL, Reduction, Semantics, Stage};
 use super::run::RecordView;
 use crate::FlowRecord;
+use crate::byte_layers::{ETHERNET_HEADER_BYTES, TAG_BYTES};
 use crate::datagram::Output;
 
-/// A template with one of these fields, or with running totals, is normalized.
+/// A template with one of these fields, with running totals or with bytes of another layer than IP, is normalized.
 pub(super) const NORMALIZED_FIELDS: [Field; 7] =
     [FirewallEvent, NatEvent, ReversePackets, ReverseBytes, SynCount, PacketLength, PostPackets];
 
@@ -93,7 +94,24 @@ impl SetContext<'_> {
                 }
                 clear_repeated_syn(&mut record, stated_packets);
             }
+            self.convert_to_ip_bytes(view, &mut record);
             output.records.push(record);
+        }
+    }
+
+    fn convert_to_ip_bytes(&self, view: RecordView, record: &mut FlowRecord) {
+        match self.template.byte_layer {
+            ByteLayer::Ip => {}
+            // The bytes are then those of `PostBytes`.
+            _ if view.get_integer(Packets) == Some(0)
+                && view.get_integer(PostPackets) > Some(0) => {}
+            ByteLayer::Payload => record.add_header_bytes(),
+            ByteLayer::Link => {
+                let has_tag = self.template.has_vlan_tag && view.get_integer(Vlan) > Some(0);
+                let stated_bytes = view.get_integer(LinkHeaderLength).filter(|&bytes| bytes > 0);
+                let default_bytes = ETHERNET_HEADER_BYTES + TAG_BYTES * u64::from(has_tag);
+                record.remove_link_overhead(stated_bytes.unwrap_or(default_bytes));
+            }
         }
     }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::element::{
-    FIELD_COUNT, Field, Format, IGNORED_ELEMENT, REVERSE_BIT, Usage, convert_netflow9_scope,
-    find_usage,
+    ByteLayer, FIELD_COUNT, Field, Format, IGNORED_ELEMENT, REVERSE_BIT, Usage, VLAN_TAG_ELEMENT,
+    convert_netflow9_scope, find_usage, get_byte_layer,
 };
 use super::keys::{FIRST_TEMPLATE_ID, TemplateKey, Version};
 use super::normalize::NORMALIZED_FIELDS;
@@ -78,6 +78,9 @@ pub(super) struct Template {
     pub needs_normalization: bool,
     pub has_sampling_ratio: bool,
     pub has_packet_section: bool,
+    pub byte_layer: ByteLayer,
+    /// Whether [`Field::Vlan`] is read from [`VLAN_TAG_ELEMENT`].
+    pub has_vlan_tag: bool,
     /// Present if records can be omitted before they are decoded.
     pub key_layout: Option<KeyLayout>,
     /// Exact if `steps` is empty. Otherwise they are recomputed for each record.
@@ -140,16 +143,25 @@ impl Template {
             steps = Vec::new();
         }
         let has_any = |fields: &[Field]| fields.iter().any(|&f| selected[f as usize].is_some());
-        let needs_normalization = has_any(&NORMALIZED_FIELDS) || formats.contains(&Format::Total);
         let has_sampling_ratio = has_any(&RATIO_FIELDS);
         let has_packet_section =
             has_any(&[Field::FrameSection, Field::IpSection, Field::MplsPayloadSection]);
+        let get_element = |field: Field| Some(fields().nth(selected[field as usize]?.0)?.0);
+        // A packet section states the IP length itself.
+        let byte_element = get_element(Field::Bytes).filter(|_| !has_packet_section);
+        let byte_layer = byte_element.map_or(ByteLayer::Ip, get_byte_layer);
+        let has_vlan_tag = get_element(Field::Vlan) == Some(VLAN_TAG_ELEMENT);
+        let needs_normalization = has_any(&NORMALIZED_FIELDS)
+            || formats.contains(&Format::Total)
+            || byte_layer != ByteLayer::Ip;
         let is_plain =
             steps.is_empty() && !(needs_normalization || has_sampling_ratio || has_packet_section);
         Ok(Self {
             needs_normalization,
             has_sampling_ratio,
             has_packet_section,
+            byte_layer,
+            has_vlan_tag,
             key_layout: KeyLayout::from_locations(&locations).filter(|_| is_plain),
             definition,
             locations,

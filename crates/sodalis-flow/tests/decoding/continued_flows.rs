@@ -209,3 +209,31 @@ fn total_from_before_a_restart_does_not_count_again() {
         assert_eq!(restarted.decode_at(80, &next)[0].packets, Some(100));
     }
 }
+
+#[test]
+#[should_panic(expected = "the delta covers the flow's whole age")]
+fn first_delta_after_a_restart_covers_the_time_since_the_previous_record() {
+    let [mut decoder, mut restarted] = [(); 2].map(|()| TestDecoder::create_for_member());
+    for end in (60..=540).step_by(60) {
+        decoder.decode_at(end, &encode_flow(&create_fields(DELTA, 300, 0, end)));
+    }
+    restarted.0.restore_templates(decoder.0.save_templates());
+    let records = restarted.decode_at(600, &encode_flow(&create_fields(DELTA, 300, 0, 600)));
+    assert_eq!(list_rates(&records), [(300, 60)], "the delta covers the flow's whole age");
+}
+
+#[test]
+fn last_delta_of_a_flow_does_not_overlap_the_previous_one() {
+    // The packets and seconds of the last record, its delay, and its expected duration.
+    for (packets, seconds, delay, expected) in
+        [(5000, 50, 5, 50), (2000, 20, 15, 20), (500, 40, 15, 40), (6000, 3, 15, 60)]
+    {
+        let mut decoder = TestDecoder::create_for_member();
+        decoder.decode_at(60, &encode_flow(&create_fields(DELTA, 6000, 0, 60)));
+        let last = encode_flow(&create_fields(DELTA, packets, 0, 60 + seconds));
+        assert_eq!(
+            list_rates(&decoder.decode_at(60 + seconds + delay, &last)),
+            [(packets, expected)]
+        );
+    }
+}

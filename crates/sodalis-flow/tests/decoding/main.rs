@@ -1,6 +1,7 @@
 //! Tests of the public API, on exports that the tests encode themselves.
 
 mod agent_drops;
+mod byte_layers;
 mod captures;
 mod continued_flows;
 mod double_metering;

@@ -1,6 +1,6 @@
 //! Exports whose fields are incomplete, or contradict each other.
 
-use sodalis_flow::Decoder;
+use sodalis_flow::{Decoder, FlowRecord};
 
 use crate::support::*;
 
@@ -56,4 +56,32 @@ fn ipv4_mapped_addresses_are_ipv4() {
     let sets = [template, encode_set(256, &row)].concat();
     let record = TestDecoder::create_for_member().decode_record(&encode_ipfix(&sets));
     assert_eq!([record.src_addr, record.dst_addr], ["11.0.0.1", "10.0.0.2"].map(parse_address));
+}
+
+/// Decodes a record whose flags are 0, and whose two ports are `port`.
+fn decode_with_ports(decoder: &mut TestDecoder, protocol: u64, port: u64) -> FlowRecord {
+    decoder.decode_flow(&[(4, 1, protocol), (7, 2, port), (11, 2, port), (6, 1, 0)])[0]
+}
+
+/// `softflowd -T ip` exports such records.
+#[test]
+fn protocol_0_is_unknown_until_the_exporter_states_another() {
+    let mut decoder = TestDecoder::create_for_member();
+    assert_eq!(decode_with_ports(&mut decoder, 0, 0).protocol, None);
+    assert!(decoder.join_warnings().contains("unknown protocol"));
+    decode_with_ports(&mut decoder, 17, 53);
+    assert_eq!(decode_with_ports(&mut decoder, 0, 0).protocol, Some(0));
+}
+
+/// `softflowd -T proto` exports such records.
+#[test]
+fn ports_0_are_no_fragment_if_the_exporter_has_tcp_and_never_states_a_port() {
+    let mut decoder = TestDecoder::create_for_member();
+    assert!(decode_with_ports(&mut decoder, 17, 0).is_fragment());
+    assert_eq!(decode_with_ports(&mut decoder, 6, 0).get_ports(), None);
+    assert!(!decode_with_ports(&mut decoder, 17, 0).is_fragment());
+    assert!(decoder.join_warnings().contains("2 TCP or UDP records without ports"));
+    decode_with_ports(&mut decoder, 17, 53);
+    assert_eq!(decode_with_ports(&mut decoder, 6, 0).get_ports(), Some((0, 0)));
+    assert!(decode_with_ports(&mut decoder, 17, 0).is_fragment());
 }
