@@ -19,6 +19,7 @@ mod lost_records;
 mod memory_limit;
 mod meter;
 mod missed_floods;
+mod missed_scans;
 mod old_flows;
 mod omission;
 mod ordinary_day;

@@ -87,7 +87,7 @@ fn samples_of_long_sessions_are_no_brute_force() {
 
 /// Returns in how many of 200 trials all of three members report a host with `sample_count` samples
 /// at 1 in 1,000, of connections of `packet_count` packets to `server_count` servers.
-fn count_released_trials(server_count: u16, packet_count: u32, sample_count: usize) -> usize {
+pub fn count_released_trials(server_count: u16, packet_count: u32, sample_count: usize) -> usize {
     let mut rng = SeededRng::seed_from_u64(1);
     let mut draw_samples = || {
         let mut samples = Vec::new();
