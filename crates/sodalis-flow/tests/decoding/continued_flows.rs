@@ -70,6 +70,15 @@ fn delta_of_a_flow_that_is_older_than_the_decoder_has_its_rate_from_the_second_r
 }
 
 #[test]
+#[should_panic(expected = "the second delta covers the flow's whole age")]
+fn second_delta_of_an_old_flow_has_its_rate_with_a_timeout_of_10_seconds() {
+    let mut decoder = TestDecoder::create_for_member();
+    decoder.decode_at(80, &encode_flow(&create_fields(DELTA, 300, 0, 80)));
+    let records = decoder.decode_at(90, &encode_flow(&create_fields(DELTA, 300, 0, 90)));
+    assert_eq!(list_rates(&records), [(300, 10)], "the second delta covers the flow's whole age");
+}
+
+#[test]
 fn parallel_record_at_a_long_active_timeout_is_no_continuation() {
     // The second record ends later, arrives later, or is exported for inactivity.
     for (first_end, end, arrival) in
