@@ -94,6 +94,7 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Floods and innocents with the same records](identical-flood-records.md)
 - [The close in the baselines' warm-up](warm-up-close.md)
 - [Slow scanners](slow-scans.md)
+- [Attempts and proofs for the open bugs of the scan rules](open-scan-bugs.md)
 
 ### Privacy
 

@@ -10,7 +10,7 @@
   It could then have compared the same votes with and without one member.
 - **Undone for failed epochs:** A further review showed that four groups can also fail an epoch that they have evaluated, for example if two pause before the endorsements. The entry has no reason, so only withheld epochs are repeated now, and the
   pause above loses its 29 scanners for one window again. A gateway's own receipts are no substitute: a faulty group can withhold them and still evaluate, and members that decide differently would lose votes without a mark.
-  `slow_votes_of_a_failed_epoch_are_repeated` is expected to fail.
+  `slow_votes_of_a_failed_epoch_are_repeated` is expected to fail. [No repetition is safe](../open-scan-bugs.md#a-failed-epoch-discards-a-turn-of-slow-scanners).
 - **Cost:** The rule needs `feature_level = 2`. The probes of the waiting turns count towards the memory limit of the slow window, and the epochs after an outage have the votes of several turns.
 - **Still open:** The waiting turns are not saved, so a member that restarts does not repeat them. An entry can still lapse until the repetition.
 - **Test:** `turn_is_repeated_until_its_epoch_has_a_result_or_the_next_turn_is_due`, `member_that_learns_of_a_failure_too_late_repeats_no_turn_alone` and

@@ -9,6 +9,6 @@
   Connections whose records leave no gap still count.
 - **Same records:** After a secret loss, such as a full socket or a lost datagram, the session has the records of an attacker that pauses. A client
   whose established records were all lost has those of a SYN scan. To spare them would show a prober the loss, and one forged sequence number would exempt an attacker.
-  Listing is less harmful here: the loss must remove just those records of 16 connections, at three members at once.
+  Listing is less harmful here: the loss must remove just those records of 16 connections, at three members at once. [Two attempts](../open-scan-bugs.md#lost-records-make-a-client-look-like-an-attacker) failed.
 - **Test:** `connections_with_a_gap_do_not_count_across_a_public_fault`. `sessions_whose_middle_records_are_lost_are_spared` and
   `client_whose_servers_fail_or_whose_other_records_are_lost_is_spared` are expected to fail.

@@ -15,7 +15,7 @@
   scanner that repeats its pass. Whether a target answered is in no inbound record, and would show a prober which addresses are live.
 - **Failed or set aside:** Thresholds of 9 and 16 targets lowered the recall of port scans to 86% and 78%, and that of brute force to 87%
   ([measurements](../scan-targets.md#monitors-of-five-or-more-dead-addresses)). They only move the limit to a larger monitor. Such sources need the allowlist.
-- **A monitor whose servers fail** differs from a SYN scan only by its earlier successes. A design that remembers them was set aside without an implementation:
+- **A monitor whose servers fail** differs from a SYN scan only by its earlier successes. A design that remembers them [was built and failed](../open-scan-bugs.md#a-monitor-whose-servers-fail). These objections preceded it:
   - Successes count only for hosts that already have two unanswered SYNs. Counting them for all needs an entry for every client of the member, and a lookup for most records.
   - A collector sends only the host of an established record, so ACKs to any one server would exempt a later scan of twice as many.
   - The credit would only delay the vote. A client's attempts are deleted, so its targets would be new when the credit ends.
