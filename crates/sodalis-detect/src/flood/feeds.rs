@@ -115,8 +115,12 @@ impl FeedRecorder {
 struct Feed {
     /// The closed epochs since its first record.
     age: u32,
-    /// The `age` at which its warm-up ends.
+    /// The `age` at which its warm-up ends. A loss of initial records raises it.
     warm_age: u32,
+    /// The epochs between the end of its warm-up and such a loss. A lost initial record began at least that long before
+    /// its arrival, so no more recent record is the next one of its flow.
+    #[serde(skip)]
+    lossless_epoch_count: u32,
     has_interval: bool,
     /// The last closed epoch with a record of it, or `None` if the open epoch has one.
     last_epoch: Option<Epoch>,
@@ -183,7 +187,7 @@ impl Pauses {
 
 impl Feed {
     fn count_warm_epochs(&self) -> u32 {
-        self.age.saturating_add(1).saturating_sub(self.warm_age)
+        self.age.saturating_add(1).saturating_sub(self.warm_age).max(self.lossless_epoch_count)
     }
 }
 
@@ -206,6 +210,7 @@ impl Feeds {
         let new_feed = Feed {
             age: 0,
             warm_age: MIN_WARM_UP_EPOCHS,
+            lossless_epoch_count: 0,
             has_interval,
             last_epoch: None,
             pauses: Pauses::default(),
@@ -287,9 +292,10 @@ impl Feeds {
     }
 
     /// Returns whether the warm-up of any feed covers the open epoch. An epoch without records does
-    /// not count: it hides no flood, and does not advance a warm-up.
+    /// not count: it hides no flood, and does not advance a warm-up. A loss does not prolong this public
+    /// mark, because it has its own mark and may depend on the traffic.
     pub fn has_warm_up(&self, rules: &Rules) -> bool {
-        self.feeds.values().any(|feed| feed.age < feed.warm_age + rules.added_warm_up_epochs)
+        self.feeds.values().any(|feed| feed.age < MIN_WARM_UP_EPOCHS + rules.added_warm_up_epochs)
             && self.feeds.values().any(|feed| feed.last_epoch.is_none())
     }
 
@@ -320,11 +326,13 @@ impl Feeds {
         for feed in self.feeds.values_mut() {
             feed.pauses.close_epoch(feed.last_epoch.is_some(), max_interval);
             feed.last_epoch.get_or_insert(epoch);
+            let lossless_epoch_count = feed.age.saturating_sub(feed.warm_age);
             let added_age = if feed.age > 0 && !has_loss { elapsed_epochs as u32 } else { 1 };
             feed.age = feed.age.saturating_add(added_age * u32::from(coverage.has_records));
             // The first record of a long flow may be among the lost ones, so its next one is initial.
             if has_loss && feed.age <= rules.bucket_count {
                 feed.warm_age = feed.warm_age.max(feed.age + 1);
+                feed.lossless_epoch_count = feed.lossless_epoch_count.max(lossless_epoch_count);
             }
         }
         self.update_new_peers(max_interval);

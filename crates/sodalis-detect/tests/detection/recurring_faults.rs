@@ -40,6 +40,64 @@ fn growing_flood_is_listed_under_recurring_faults() {
     assert_eq!(hosts.len(), 10);
 }
 
+/// A flood that fills a collector's link makes each of its epochs lack records.
+#[test]
+fn losses_after_a_warm_up_hide_no_flood_and_repeat_no_mark() {
+    // Each flood is too light to be listed in a warm-up, or of a shape that a warm-up learns.
+    for (vector, sender_rate) in [(Vector::Dns, 4000), (Vector::Syn, 4000), (Vector::Gre, 30_000)] {
+        for (loss_index, flood_index) in [(4, 5), (5, 8), (12, 13)] {
+            let mut member = create_member();
+            for index in 0..30 {
+                let flood =
+                    create_senders(vector, 45, 10 * u8::from(index >= flood_index), sender_rate);
+                member.add_records([create_server_data()].into_iter().chain(flood.iter().copied()));
+                if index >= loss_index {
+                    member.detector.exclude_from_baselines();
+                }
+                let output = member.run_epoch([]);
+                assert_eq!(
+                    (list_hosts(&output.report).len(), output.has_warm_up),
+                    (flood.len(), index < 2),
+                    "{vector} loss_index={loss_index} index={index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn steady_tunnels_whose_first_records_are_lost_are_not_listed() {
+    for (timeout_epochs, delay_epochs) in [(1, 0), (2, 0), (3, 0), (6, 0), (1, 2), (1, 4), (6, 1)] {
+        for (loss_index, loss_count) in (1..9).flat_map(|it| [(it, 1), (it, 3), (it, 6)]) {
+            for phase in 0..timeout_epochs {
+                let mut member = create_member();
+                let tunnels =
+                    create_senders(Vector::Gre, 45, 10, 30_000 * u64::from(timeout_epochs));
+                for index in 0..25 {
+                    let is_lost = (loss_index..loss_index + loss_count).contains(&index);
+                    let is_exported =
+                        index >= delay_epochs && (index - delay_epochs) % timeout_epochs == phase;
+                    if is_lost {
+                        member.detector.exclude_from_baselines();
+                    }
+                    member.counter.set_arrival(9900);
+                    let records =
+                        tunnels.iter().filter(|_| is_exported && !is_lost).map(|&it| FlowRecord {
+                            duration_millis: Some(10_000 * timeout_epochs),
+                            age_millis: 10_000 * delay_epochs,
+                            ..it
+                        });
+                    assert!(
+                        list_hosts(&run_records(&mut member, records)).is_empty(),
+                        "timeout_epochs={timeout_epochs} delay_epochs={delay_epochs} loss_index={loss_index} \
+                         loss_count={loss_count} phase={phase} index={index}"
+                    );
+                }
+            }
+        }
+    }
+}
+
 /// The first epoch shows the flood, and only a part of the ordinary SYNs. The rest of them is no crowd.
 #[test]
 fn light_flooders_are_listed_after_a_start_in_the_middle_of_an_epoch() {
