@@ -25,7 +25,7 @@ It did not read the checker, the simulation, the generator, the testbed or the r
 | [Subsampling skipped frames](bugs/subsampling-skips-frames.md), so a flood set the public mark on a busy host | Fixed |
 | [The allocator's one lock](bugs/allocator-lock-stalls-listener.md) let the detector stall listeners and uploads | Fixed |
 | A member's FlowSpec rules have the source ports of its own reflections, which its upstream sees | Intended, and now in the manual |
-| The end of an unattributed stream flood's alert (`running_floods.rs`) compares two excesses without secret noise, so a prober's flood may show a change of that prefix's ordinary rate | Only read. It has the form of the known leak of the crowd rule |
+| The end of an unattributed stream flood's alert (`running_floods.rs`) compares two excesses without secret noise, so a prober's flood may show a change of that prefix's ordinary rate | A simulated prober confirmed it, and it is [fixed](bugs/end-of-stream-flood-shows-ordinary-rate.md). |
 | The adjustment of weights copies the report, so a loaded member is late slightly sooner | Part of the lateness leak |
 | A prober's votes show for each /24 whether a full link subsamples it, and whether it samples the member's requests. The shares of the link have no secret noise | Only read, and open. Without those two signals, subsampling [lists innocent servers](bugs/subsampling-lists-innocents.md) |
 

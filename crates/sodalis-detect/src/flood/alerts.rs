@@ -18,7 +18,7 @@ use super::running_floods::RunningFloods;
 use super::senders::Senders;
 use super::traffic_key::{Destination, TrafficKey};
 use super::vector_parts::{SurgeFloods, VectorParts};
-use super::verdicts::MIN_GROWTH;
+use super::verdicts::{MIN_AMBIGUOUS_GROWTH, MIN_GROWTH};
 use crate::address::AddressFamily;
 use crate::report::evidence::{FloodTotals, FloodedDestination, MAX_LIST_LENGTH};
 use crate::report::output::Output;
@@ -63,6 +63,7 @@ impl LargeSurges {
             }
             for sender in senders {
                 let is_usual = sender.growth > 0.0 && sender.growth <= MIN_GROWTH;
+                let is_new = !sender.history.is_established || sender.growth > MIN_AMBIGUOUS_GROWTH;
                 LightSenders::Hosts.visit_rows(
                     &rows[sender.rows.clone()],
                     rules,
@@ -72,7 +73,7 @@ impl LargeSurges {
                         let index = match is_usual || sender.carries_data || is_connection {
                             _ if is_light => return,
                             true => 0,
-                            false if row.purpose == Purpose::Datagram => 2,
+                            false if is_new && row.purpose == Purpose::Datagram => 2,
                             false => return,
                         };
                         for key in [row.get_key(), row.get_key().to_region::<F>()] {

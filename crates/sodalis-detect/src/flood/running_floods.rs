@@ -13,7 +13,7 @@ use crate::settings::Rules;
 
 /// All volumes are in thresholds.
 struct RunningFlood {
-    /// The most that its new senders have sent, and the excess over the baseline at that time.
+    /// The most that its new senders have sent, and the noisy excess over the baseline at that time.
     unexplained: f32,
     excess: f32,
     last_epoch: Epoch,
@@ -34,6 +34,8 @@ impl RunningFloods {
         let is_new_flood = datagrams.get_fraction_of(surge.threshold) >= 1.0;
         let [excess, unexplained] = [surge.excess, datagrams]
             .map(|it| it.get_fraction_of(surge.threshold) * surge.noise_factor);
+        // Without the threshold's noise, the end of a prober's flood would show any change of the ordinary rate.
+        let excess = excess - (surge.noise_factor - 1.0);
         let unexplained = unexplained.min(excess);
         let running = self.0.get_mut(&key).filter(|it| excess >= it.excess - it.unexplained / 2.0);
         match running {

@@ -13,7 +13,7 @@ use crate::address::AddressFamily;
 /// The factor by which a sender exceeds its usual rate to be *new*, and the same for a shape of which
 /// legitimate senders have much traffic.
 pub const MIN_GROWTH: f32 = 4.0;
-const MIN_AMBIGUOUS_GROWTH: f32 = 32.0;
+pub const MIN_AMBIGUOUS_GROWTH: f32 = 32.0;
 /// The most by which a sender is taken to exceed a usual rate that was dropped, if it is like innocent senders.
 const MAX_FORGOTTEN_GROWTH: f32 = 8.0 * MIN_AMBIGUOUS_GROWTH;
 /// The most requests of the clients behind one NAT address, in `flood_min_source_packets_per_second`.

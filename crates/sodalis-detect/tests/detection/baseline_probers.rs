@@ -198,3 +198,36 @@ fn doubts_show_no_number_of_innocent_senders() {
     });
     assert_prober_only_guesses(errors);
 }
+
+/// The prober starts a flood of new streams beside its known tunnels, and then replaces half of it by more traffic in those.
+/// The alert lasts if the excess has not fallen further, which depends on a change of 4,000 ordinary packets a second.
+#[test]
+fn end_of_a_flood_of_streams_shows_no_change_of_the_ordinary_rate() {
+    let is_guessed = |&seed: &u64| {
+        let consortium =
+            DetectionSettings { flood_window_seconds: EPOCH_SECONDS, ..Default::default() };
+        let mut member = Member::new(&consortium, &create_settings());
+        member.set_noise_seed(seed);
+        let mut has_alert = |samples: [u64; 3]| {
+            let senders = samples.into_iter().zip([(80, 51_820), (45, 51_820), (46, 7777)]);
+            let records = senders.filter(|it| it.0 > 0).map(|(sample_count, (octet, port))| {
+                let source = [octet, 0, 0, 1].into();
+                create_udp(
+                    source,
+                    get_used_address(source, 1, 1),
+                    (40_000, port),
+                    sample_count,
+                    100,
+                )
+            });
+            !member.run_epoch(records).report.activity.flood_rates.is_empty()
+        };
+        (0..20).for_each(|_| _ = has_alert([500, 2000, 0]));
+        assert!(has_alert([500, 4000, 3000]), "seed={seed}");
+        let has_risen = seed % 2 == 0;
+        has_alert([if has_risen { 540 } else { 460 }, 5500, 0]) == has_risen
+    };
+    let guessed_count = (0..200).filter(is_guessed).count();
+    println!("guessed_count={guessed_count}");
+    assert!(guessed_count < 130, "the prober beats guessing: {guessed_count} of 200");
+}

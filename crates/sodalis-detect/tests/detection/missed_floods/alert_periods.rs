@@ -390,12 +390,12 @@ fn alert_of_a_varying_flood_lasts_after_the_daily_rise_has_stopped() {
     assert!(failures.is_empty(), "the first epochs without an alert are {failures:?}");
 }
 
-/// Asserts that known tunnels on UDP `port` have no alert 4 minutes after they have grown 16 times.
-fn assert_alert_of_grown_tunnels_ends(port: u16) {
+/// Asserts that known tunnels of `vector` to `port` have no alert 4 minutes after they have grown by `factor`.
+fn assert_alert_of_grown_tunnels_ends(vector: Vector, port: u16, factor: u64) {
     let mut member = create_member();
     for index in 0..70 {
-        let tunnels =
-            create_senders(Vector::Udp, 46, 20, if index < 34 { 500 } else { 8000 }).into_iter();
+        let rate = if index < 34 { 500 } else { 500 * factor };
+        let tunnels = create_senders(vector, 46, 20, rate).into_iter();
         let tunnels = tunnels.zip(1..).map(|(it, host)| FlowRecord {
             dst_addr: [198, 18, 1, host].into(),
             dst_port: Some(port),
@@ -408,11 +408,20 @@ fn assert_alert_of_grown_tunnels_ends(port: u16) {
 
 #[test]
 fn alert_of_grown_tunnels_on_a_known_port_ends_within_minutes() {
-    [51_820, 5004].into_iter().for_each(assert_alert_of_grown_tunnels_ends);
+    for port in [51_820, 5004] {
+        assert_alert_of_grown_tunnels_ends(Vector::Udp, port, 16);
+    }
+}
+
+#[test]
+fn alert_of_grown_tunnels_on_an_unknown_port_ends_within_minutes() {
+    for vector in [Vector::Udp, Vector::Gre] {
+        [16, 30].into_iter().for_each(|it| assert_alert_of_grown_tunnels_ends(vector, 7777, it));
+    }
 }
 
 #[test]
 #[should_panic(expected = "the false alert lasts")]
-fn alert_of_grown_tunnels_on_an_unknown_port_ends_within_minutes() {
-    assert_alert_of_grown_tunnels_ends(7777);
+fn alert_of_tunnels_that_grow_like_a_flood_ends_within_minutes() {
+    assert_alert_of_grown_tunnels_ends(Vector::Gre, 0, 250);
 }
