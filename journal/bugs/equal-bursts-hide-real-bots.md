@@ -20,4 +20,4 @@
 - **Cost:** Real bots whose returns pass through the rate of chance get their votes an epoch later. Bots that fill a /24 and send at random times look spoofed, as they do with single packets.
 - **Test:** `spoofed_bursts_with_one_record_each_list_no_host`, the seeded `randomly_spoofed_bursts_of_any_shape_list_no_host`, `real_bots_that_send_equal_bursts_are_listed` and `records_with_two_bursts_do_not_hide_real_bots`.
   `sparse_spoofed_bursts_list_no_host` is an expected failure.
-- **Open:** An independent model showed that bursts of 2 s, or with two source ports, are not recognized. Such a record counts as two bursts, which protects real long flows. `spoofed_bursts_that_last_two_seconds_list_no_host` is an expected failure.
+- **Later:** [Bursts that last seconds](slow-spoofed-bursts.md) needed a further fix.

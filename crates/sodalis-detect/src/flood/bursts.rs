@@ -19,6 +19,12 @@ const MAX_RELATIVE_ERROR: f64 = 1.0 / 100.0;
 const MAX_MERGED_ERROR: f64 = 0.4;
 /// A record with more than this many times the median burst's samples is a real sender's.
 const MAX_BURST_FACTOR: f32 = 4.0;
+/// The same factor for the duration of a record.
+const MAX_DURATION_FACTOR: u32 = 2;
+/// The fewest hosts with several slow bursts that show a spoofer. Real flows of uneven duration give long records too.
+const MIN_REPEATING_HOST_COUNT: usize = 12;
+/// Sampling leaves a gap of up to this part of the longest burst between two records of one flow.
+const MAX_CUT_GAP_DIVISOR: u32 = 4;
 /// Single packets from random addresses give each address samples whose variance equals their mean. Bursts give at
 /// least this many times as much.
 const MIN_DISPERSION: f64 = 2.0;
@@ -43,17 +49,35 @@ pub struct Burst {
     is_current: bool,
 }
 
-/// Returns the most samples of a burst, if the bursts in `block` come from random addresses with `octets`.
+/// Returns the ticks of the longest single burst in `block`, if its typical record may be a burst that is too slow
+/// for [`MAX_BURST_TICKS`].
+pub fn estimate_slow_burst_ticks<F: AddressFamily>(block: &[FloodRow<F>]) -> Option<u32> {
+    let records = block.iter().filter(|it| it.is_current() && it.samples > 1.0 && !it.is_folded());
+    let mut durations =
+        Vec::from_iter(records.map(FloodRow::get_span).map(|it| it.oldest - it.newest));
+    let middle_index = durations.len().checked_sub(1)? / 2;
+    let median = *durations.select_nth_unstable(middle_index).1;
+    Some(MAX_DURATION_FACTOR * median)
+        .filter(|&ticks| ticks > MAX_BURST_TICKS && median <= TICKS_PER_EPOCH)
+}
+
+/// Returns the most samples of a burst, if the bursts of up to `max_ticks` in `block` come from random addresses
+/// with `octets`.
 pub fn find_random_burst_samples<F: AddressFamily>(
     block: &[FloodRow<F>],
     octets: UsedOctets,
+    max_ticks: u32,
 ) -> Option<f32> {
     let sources = split_by_prefix(block, 2 * F::LEVEL_BITS);
     let max_pair_count: f64 = sources.clone().map(|rows| count_pairs(rows.len() as f64)).sum();
     if max_pair_count < MIN_EXPECTED_PAIR_COUNT * MIN_FLOW_RANGE_SIZE as f64 {
         return None;
     }
-    let bursts = list_bursts(block);
+    let bursts = list_bursts(block, max_ticks);
+    if max_ticks > MAX_BURST_TICKS && !has_separate_bursts(&bursts, max_ticks / MAX_CUT_GAP_DIVISOR)
+    {
+        return None;
+    }
     // The rows of earlier epochs may be folded.
     let mut lengths = Vec::from_iter(bursts.iter().filter(|it| it.is_current).map(|it| it.samples));
     if lengths.len() < MIN_CURRENT_BURST_COUNT {
@@ -76,7 +100,7 @@ pub fn find_random_burst_samples<F: AddressFamily>(
             let (samples, short_count) = (f64::from(sum_samples(rows)), count as f64);
             // A long record has at least two bursts.
             let long_rows =
-                rows.iter().filter(|row| row.samples > 1.0 && !is_short(row.get_span()));
+                rows.iter().filter(|row| row.samples > 1.0 && !is_short(row.get_span(), max_ticks));
             let long_counts =
                 long_rows.map(|row| (f64::from(row.samples) / fit.mean_length).max(2.0));
             let (count, merged_count) = match rows.iter().any(FloodRow::is_folded) {
@@ -92,7 +116,9 @@ pub fn find_random_burst_samples<F: AddressFamily>(
         }
         fit.add_source(&mut hosts, measure_range(rows, 0), octets);
     }
-    let span = bursts.iter().map(|burst| burst.span).reduce(Span::extend_to)?;
+    let mut span = bursts.iter().map(|burst| burst.span).reduce(Span::extend_to)?;
+    // Slow bursts that end in one epoch began before it, and are still one pulse.
+    span.oldest = span.oldest.saturating_sub(max_ticks - MAX_BURST_TICKS).max(span.newest);
     let has_short_bursts = fit.short_count >= fit.expected_single_count / 2.0;
     (fit.pairs.expected >= MIN_EXPECTED_PAIR_COUNT && has_short_bursts && fit.is_random(span))
         .then_some(max_samples)
@@ -126,14 +152,14 @@ pub fn are_equal_bursts_random<F: AddressFamily>(
         .is_some_and(|span| fit.is_random(span))
 }
 
-/// Returns the bursts of `block`, in ascending order of host.
-pub fn list_bursts<F: AddressFamily>(block: &[FloodRow<F>]) -> Vec<Burst> {
+/// Returns the bursts of up to `max_ticks` in `block`, in ascending order of host.
+pub fn list_bursts<F: AddressFamily>(block: &[FloodRow<F>], max_ticks: u32) -> Vec<Burst> {
     let (mut bursts, mut single_rows) = (Vec::new(), Vec::new());
     let mut add_burst = |rows: &[FloodRow<F>]| {
         let span = rows.iter().map(FloodRow::get_span).reduce(Span::extend_to);
         let (host, samples, is_current) =
             (rows[0].get_host(), sum_samples(rows), rows[0].is_current());
-        let span = span.filter(|it| samples > 1.0 && is_short(*it));
+        let span = span.filter(|it| samples > 1.0 && is_short(*it, max_ticks));
         bursts.extend(span.map(|span| Burst { host, samples, span, is_current }));
     };
     for rows in split_by_prefix(block, 0).filter(|rows| sum_samples(rows) > 1.0) {
@@ -148,8 +174,21 @@ pub fn list_bursts<F: AddressFamily>(block: &[FloodRow<F>]) -> Vec<Burst> {
     bursts
 }
 
-fn is_short(span: Span) -> bool {
-    span.oldest - span.newest <= MAX_BURST_TICKS
+/// Returns whether enough hosts have several `bursts`, and those are no parts of one flow that an exporter has cut.
+/// The second part would follow the first within `max_gap_ticks`.
+fn has_separate_bursts(bursts: &[Burst], max_gap_ticks: u32) -> bool {
+    let hosts = bursts.chunk_by(|a, b| a.host == b.host).filter(|it| it.len() > 1);
+    let pairs = hosts.clone().filter(|it| it.len() == 2).map(|it| (it[0].span, it[1].span));
+    let is_cut = |(a, b): &(Span, Span)| {
+        let gap = (a.newest.max(b.newest) + 1).checked_sub(a.oldest.min(b.oldest));
+        gap.is_some_and(|it| it <= max_gap_ticks + 1)
+    };
+    hosts.count() >= MIN_REPEATING_HOST_COUNT
+        && 2 * pairs.clone().filter(is_cut).count() < pairs.count() + MIN_REPEATING_HOST_COUNT
+}
+
+fn is_short(span: Span, max_ticks: u32) -> bool {
+    span.oldest - span.newest <= max_ticks
 }
 
 fn count_pairs(count: f64) -> f64 {

@@ -78,7 +78,12 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
     if record.is_fragment() && !record.is_icmp() {
         // A tunnel's packets exceed the MTU only by its header.
         let is_short = (1..MIN_AMPLIFIED_BYTES).contains(&get_packet_bytes(record));
-        let purpose = if is_short { Purpose::Datagram } else { Purpose::Amplified };
+        let purpose = match is_short {
+            // Protocol 0 is also the hop-by-hop header. The sender's first fragments decide.
+            true if record.protocol == Some(0) && !record.is_later_fragment => Purpose::Unserved,
+            true => Purpose::Datagram,
+            false => Purpose::Amplified,
+        };
         return Some((Vector::Fragment, purpose));
     }
     Some(match (record.protocol?, record.get_icmp_type()) {
@@ -93,6 +98,8 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
         // It may be a reply, whose sender must not be blocked.
         (ICMP | ICMPV6, None) if !record.is_later_fragment => (Vector::IcmpReply, Purpose::Control),
         (ICMP | ICMPV6, _) => (Vector::Icmp, Purpose::Control),
+        // The IPv6 fragment header. It counts as a protocol of its own unless the sender has first fragments.
+        (44, _) if record.src_addr.is_ipv6() => (Vector::Fragment, Purpose::Unserved),
         (GRE, _) => (Vector::Gre, Purpose::Datagram),
         // IP in IP, 6in4, ESP, AH, EtherIP, L2TP, SCTP and MPLS in IP.
         (4 | 41 | 50 | 51 | 97 | 115 | 132 | 137, _) => (Vector::OtherProtocol, Purpose::Session),

@@ -31,8 +31,9 @@ struct HostCount {
 pub fn list_repeating_hosts<F: AddressFamily>(
     block: &[FloodRow<F>],
     octets: UsedOctets,
+    max_burst_ticks: u32,
 ) -> Vec<u64> {
-    let mut bursts = list_bursts(block);
+    let mut bursts = list_bursts(block, max_burst_ticks);
     bursts.sort_unstable_by_key(|burst| (burst.host, burst.span.newest));
     if bursts.is_empty() {
         return Vec::new();

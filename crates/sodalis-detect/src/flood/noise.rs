@@ -7,7 +7,9 @@
 use foldhash::HashMap;
 
 use super::buckets::{Span, TICKS_PER_EPOCH};
-use super::bursts::{are_equal_bursts_random, find_random_burst_samples};
+use super::bursts::{
+    are_equal_bursts_random, estimate_slow_burst_ticks, find_random_burst_samples,
+};
 use super::classify::Purpose;
 use super::dropped_records::{DroppedRecords, DroppedSamples};
 use super::long_bursts::list_repeating_hosts;
@@ -32,7 +34,7 @@ const MIN_RANGE_SOURCE_COUNT: usize = 8;
 const MAX_DRAW_SAMPLES: f32 = 4.0;
 /// The fewest hosts of a zone whose heavy records may be bursts. Sparser ones hardly coincide at three members.
 pub const MIN_BURST_HOST_COUNT: usize = 32;
-/// The longest record of a single burst.
+/// The longest record of a single burst, unless the records of its block show slower ones.
 pub const MAX_BURST_TICKS: u32 = TICKS_PER_EPOCH / 8;
 /// The fewest samples of a flow whose ports are its host's own. Chance gives no single host so many draws of one port.
 pub const MIN_OWN_FLOW_SAMPLES: f32 = 10.0;
@@ -60,6 +62,8 @@ struct DrawSize {
     is_divisible: bool,
     /// Whether the records show bursts from random addresses.
     is_burst: bool,
+    /// The longest record of one draw.
+    max_ticks: u32,
 }
 
 /// The draws from which the prefixes of one source are not noise.
@@ -90,6 +94,10 @@ impl Floors<'_> {
             || (self.has_real_flows && rows.iter().any(is_heavy_flow))
             || matches!(rows, [first, ..] if self.repeating_hosts.binary_search(&first.get_host()).is_ok()
                 && rows[rows.len() - 1].get_host() == first.get_host())
+    }
+
+    pub fn get_max_burst_ticks(&self) -> u32 {
+        self.draw_size.max_ticks
     }
 
     /// Returns this source, if noise could give it `min_samples`.
@@ -124,7 +132,7 @@ pub fn visit_sources<F: AddressFamily>(
         let source_samples = source_samples.max(block_samples / SOURCES_PER_BLOCK as f32);
         // A full table drops the hosts with a single burst, which show the mean of the long ones.
         let repeating_hosts = match draw_size.is_divisible && block_samples == 0.0 {
-            true => list_repeating_hosts(block, octets),
+            true => list_repeating_hosts(block, octets, draw_size.max_ticks),
             false => Vec::new(),
         };
         // Returns the mean of a range of `size` prefixes, which are hosts without their last `shift` bits.
@@ -203,19 +211,40 @@ fn estimate_draw_size<F: AddressFamily>(block: &[FloodRow<F>], octets: UsedOctet
     let records = block.iter().filter(|row| !row.is_folded());
     let small = records.map(|row| row.samples).filter(|&it| it <= MAX_DRAW_SAMPLES);
     let (count, sum) = small.fold((0, 0.0), |(count, sum), samples| (count + 1, sum + samples));
+    let create_burst_size = |samples, is_divisible, max_ticks| DrawSize {
+        typical: samples,
+        max: samples,
+        is_divisible,
+        is_burst: true,
+        max_ticks,
+    };
     if 2 * count < block.len()
         && let Some(samples) = find_burst_samples(block)
         && list_octets().any(|it| are_equal_bursts_random(block, samples, it))
     {
-        return DrawSize { typical: samples, max: samples, is_divisible: false, is_burst: true };
+        return create_burst_size(samples, false, MAX_BURST_TICKS);
     }
-    if let Some(samples) = list_octets().find_map(|it| find_random_burst_samples(block, it)) {
-        return DrawSize { typical: samples, max: samples, is_divisible: true, is_burst: true };
+    let find_burst_size = |max_ticks| {
+        let samples = list_octets().find_map(|it| find_random_burst_samples(block, it, max_ticks));
+        Some(create_burst_size(samples?, true, max_ticks))
+    };
+    if let Some(size) = estimate_slow_burst_ticks(block)
+        .into_iter()
+        .chain([MAX_BURST_TICKS])
+        .find_map(find_burst_size)
+    {
+        return size;
     }
     // The mean, less about one standard error.
     let mean = (sum - (count as f32).sqrt()) / count as f32;
     let typical = if count < MIN_HOST_COUNT { 1.0 } else { mean.round().max(1.0) };
-    DrawSize { typical, max: MAX_DRAW_SAMPLES, is_divisible: false, is_burst: false }
+    DrawSize {
+        typical,
+        max: MAX_DRAW_SAMPLES,
+        is_divisible: false,
+        is_burst: false,
+        max_ticks: MAX_BURST_TICKS,
+    }
 }
 
 /// Returns the samples of a burst, if the heavy records of `block` have different multiples of them, and those
@@ -247,9 +276,12 @@ fn has_even_flows<F: AddressFamily>(rows: &[FloodRow<F>]) -> bool {
     max - min <= min.sqrt() && rows.iter().all(is_heavy_flow)
 }
 
-/// Returns the hosts of one source whose `rows` are a few lasting flows with ports that no other host uses, in
-/// ascending order. A spoofer's fixed ports are shared by all its addresses, and its random ports do not recur.
-pub fn list_hosts_with_own_ports<F: AddressFamily>(rows: &[FloodRow<F>]) -> Vec<u64> {
+/// Returns the hosts of one source whose `rows` are a few flows that outlast `max_burst_ticks`, with ports that no other
+/// host uses, in ascending order. A spoofer's fixed ports are shared by all its addresses, and its random ports do not recur.
+pub fn list_hosts_with_own_ports<F: AddressFamily>(
+    rows: &[FloodRow<F>],
+    max_burst_ticks: u32,
+) -> Vec<u64> {
     if split_by_prefix(rows, 0).nth(MIN_HOST_COUNT - 1).is_none() {
         return Vec::new();
     }
@@ -261,7 +293,7 @@ pub fn list_hosts_with_own_ports<F: AddressFamily>(rows: &[FloodRow<F>]) -> Vec<
         let (host, samples) = (flow[0].get_host(), sum_samples(flow));
         let span = flow.iter().map(FloodRow::get_span).reduce(Span::extend_to);
         if samples >= MIN_OWN_FLOW_SAMPLES
-            && span.is_some_and(|it| it.oldest - it.newest > MAX_BURST_TICKS)
+            && span.is_some_and(|it| it.oldest - it.newest > max_burst_ticks)
             && flow.iter().all(|row| row.get_host() == host && row.flow_kind != FlowKind::Folded)
         {
             let (flow_count, flow_samples) = totals.entry(host).or_default();

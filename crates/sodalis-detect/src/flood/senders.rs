@@ -80,7 +80,8 @@ impl<F: AddressFamily> Senders<F> {
         visit_sources(rows, &partition.table.dropped_records, |rows, floors| {
             senders.raised_floors.merge_zones(floors.measure_rise(rules.get_direct_min_samples()));
             light_rows.clear();
-            let verified_hosts = LazyCell::new(|| list_hosts_with_own_ports(rows));
+            let verified_hosts =
+                LazyCell::new(|| list_hosts_with_own_ports(rows, floors.get_max_burst_ticks()));
             let is_real_host = |rows: &[FloodRow<F>], floor| {
                 floors.is_reached(rows, floor)
                     || (sum_samples(rows) >= MIN_OWN_FLOW_SAMPLES
@@ -292,7 +293,8 @@ fn assign_icmp_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
 }
 
 /// Later fragments have no ports, so they take the vector and the ports of the sender's heaviest
-/// record that can hold their first fragments. Without one they count as reflected.
+/// record that can hold their first fragments. Without one they count as reflected, unless they
+/// all have [`Purpose::Unserved`] and therefore need not be later fragments.
 fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
     let is_fragment = |row: &FloodRow<F>| row.vector == Vector::Fragment;
     let fragment_samples: f32 = rows.iter().filter(|it| is_fragment(it)).map(|it| it.samples).sum();
@@ -313,6 +315,10 @@ fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
             row.purpose =
                 if first.purpose == Purpose::Answer { Purpose::Amplified } else { first.purpose };
             (row.source_port, row.port) = (first.source_port, first.port);
+        }
+    } else if rows.iter().all(|row| !is_fragment(row) || row.purpose == Purpose::Unserved) {
+        for row in rows.iter_mut().filter(|row| is_fragment(row)) {
+            row.vector = Vector::OtherProtocol;
         }
     }
 }

@@ -60,7 +60,7 @@ fn few_new_tunnels_that_fragment_are_not_listed() {
 #[test]
 fn ipv6_tunnels_whose_later_fragments_have_no_protocol_are_not_listed() {
     // Protocol 253 is the control.
-    for (protocol, expected) in [(0, 0), (253, 8)] {
+    for (protocol, expected) in [(0, 0), (44, 0), (253, 8)] {
         let records = (0..8).flat_map(|index| {
             let source = parse_address(&format!("2a0{index}:1:1::1"));
             let destination = parse_address("2001:db8:100::10");
@@ -71,6 +71,57 @@ fn ipv6_tunnels_whose_later_fragments_have_no_protocol_are_not_listed() {
         let report = create_idle_member().run_epoch(records).report;
         assert_eq!(report.get_votes(Level::V6Slash48).count(), expected, "protocol={protocol}");
     }
+}
+
+/// Returns the votes for new IPv6 tunnels whose exporter states protocol 44 for both fragments of each packet.
+fn count_tunnels_with_protocol_44(tunnel_count: u8) -> usize {
+    let records = (0..tunnel_count).map(|index| {
+        let source = parse_address(&format!("2a00:{index}:1::1"));
+        let record = create_udp(source, parse_address("2001:db8:100::10"), (0, 0), 140, 780);
+        FlowRecord { protocol: Some(44), ..record }
+    });
+    create_idle_member().run_epoch(records).report.get_votes(Level::V6Slash48).count()
+}
+
+#[test]
+fn two_ipv6_tunnels_with_only_protocol_44_are_not_listed() {
+    assert_eq!(count_tunnels_with_protocol_44(2), 0);
+}
+
+#[test]
+#[should_panic(expected = "tunnels are listed")]
+fn eight_ipv6_tunnels_with_only_protocol_44_are_not_listed() {
+    assert_eq!(count_tunnels_with_protocol_44(8), 0, "tunnels are listed");
+}
+
+/// Returns the vectors of 30 IPv6 hosts that each send 2,000 packets of protocol 0 a second. With
+/// `has_first_fragments`, those are the later fragments of a tunnel.
+fn list_protocol_0_vectors(packet_bytes: u64, has_first_fragments: bool) -> Vec<Vector> {
+    let records = (0..30).flat_map(|index| {
+        let source = parse_address(&format!("2a00:{index}:1::1"));
+        let destination = parse_address("2001:db8:100::10");
+        let first = create_udp(source, destination, (40_000 + 97 * index, 7777), 20, 1280);
+        let later = create_udp(source, destination, (0, 0), 20, packet_bytes);
+        let later = FlowRecord { protocol: Some(0), ..later };
+        [later].into_iter().chain(has_first_fragments.then_some(first))
+    });
+    let report = create_idle_member().run_epoch(records).report;
+    let votes = report.get_votes(Level::V6Slash48);
+    votes.flat_map(|vote| vote.attributes.get_vectors().iter_flags()).collect()
+}
+
+#[test]
+fn short_ipv6_packets_of_protocol_0_are_a_direct_flood_without_first_fragments() {
+    assert_eq!(list_protocol_0_vectors(68, false), [Vector::OtherProtocol; 30]);
+    assert_eq!(list_protocol_0_vectors(68, true), []);
+}
+
+#[test]
+#[should_panic(expected = "the bots are taken for reflectors")]
+fn long_ipv6_packets_of_protocol_0_are_a_direct_flood() {
+    let vectors = list_protocol_0_vectors(1000, false);
+    assert_eq!(vectors.len(), 30);
+    assert_eq!(vectors, [Vector::OtherProtocol; 30], "the bots are taken for reflectors");
 }
 
 #[test]

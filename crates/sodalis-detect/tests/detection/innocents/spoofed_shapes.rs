@@ -653,12 +653,96 @@ fn dense_spoofed_bursts_from_half_of_four_sources_list_no_host() {
     assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
 }
 
+/// Returns the result of [`draw_bursts`], with each burst's duration drawn from `millis`.
+fn draw_slow_bursts(
+    sources: Vec<IpAddr>,
+    samples: RangeInclusive<u64>,
+    millis: RangeInclusive<u32>,
+    rng: &mut SeededRng,
+) -> Vec<FlowRecord> {
+    let bursts = draw_bursts(sources, samples, rng).into_iter();
+    bursts
+        .map(|it| FlowRecord { duration_millis: Some(rng.random_range(millis.clone())), ..it })
+        .collect()
+}
+
+#[test]
+fn spoofed_bursts_that_last_seconds_list_no_host() {
+    let cases = [
+        ("45.7.0.0/16", 5000, 2000..=2000),
+        ("45.7.0.0/16", 10_000, 500..=4000),
+        ("45.7.0.0/18", 3000, 9000..=9000),
+        ("45.7.0.0/20", 3000, 1000..=1500),
+        ("2a00::/50", 3000, 3000..=6000),
+    ];
+    let find_failure = |(range, draw_count, millis): (&'static str, u32, RangeInclusive<u32>)| {
+        let released = list_released_prefixes(6, |rng| {
+            draw_slow_bursts(draw_sources(range, draw_count, rng), 6..=14, millis.clone(), rng)
+        });
+        (count_hosts(&released) > 0).then_some((range, millis, count_hosts(&released)))
+    };
+    let failures: Vec<_> = cases.into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "forged addresses are listed: {failures:?}");
+}
+
+#[test]
+fn real_bots_with_slow_bursts_are_listed_by_themselves_and_beside_forged_ones() {
+    for (bot_count, bot_samples, forged_count) in [(3000, 10..=14, 0), (100, 20..=30, 5000)] {
+        let bots = draw_sources("45.7.0.0/16", bot_count, &mut SeededRng::seed_from_u64(9));
+        let released = list_released_prefixes(5, |rng| {
+            let forged = draw_sources("45.7.0.0/16", forged_count, rng);
+            [(forged, 6..=14), (bots.clone(), bot_samples.clone())]
+                .map(|(sources, samples)| draw_slow_bursts(sources, samples, 2000..=3000, rng))
+                .concat()
+        });
+        let hosts = released.iter().filter(|it| it.level.is_host());
+        let hosts = BTreeSet::from_iter(hosts.map(|it| it.to_network().addr()));
+        assert!(
+            hosts == BTreeSet::from_iter(bots),
+            "bot_count={bot_count} host_count={}",
+            hosts.len()
+        );
+    }
+}
+
+/// A tenth of the bots has a second record, as many as chance gives a spoofer with that density.
+#[test]
+fn bots_whose_flows_an_exporter_cuts_are_no_slow_spoofed_bursts() {
+    let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+    // The oldest records must begin after the warm-up.
+    run_idle_epochs(&mut member, 2);
+    let bots = BTreeSet::from_iter(draw_sources("45.7.0.0/18", 3600, &mut rng));
+    let mut records =
+        draw_slow_bursts(Vec::from_iter(bots.clone()), 30..=34, 5000..=5000, &mut rng);
+    let earlier_records =
+        records.iter().step_by(9).map(|&it| FlowRecord { age_millis: it.age_millis + 5300, ..it });
+    records.extend(Vec::from_iter(earlier_records));
+    assert_eq!(list_hosts(&run_records(&mut member, records)).len(), bots.len());
+}
+
 #[test]
 #[should_panic(expected = "forged addresses are listed")]
-fn spoofed_bursts_that_last_two_seconds_list_no_host() {
+fn slow_spoofed_bursts_with_a_record_for_each_sample_list_no_host() {
+    let released = list_released_prefixes(6, |rng| {
+        let bursts = draw_bursts(draw_sources("45.7.0.0/16", 5000, rng), 1..=1, rng);
+        let samples = bursts.into_iter().flat_map(|it| [it; 10]);
+        samples
+            .map(|it| FlowRecord { age_millis: it.age_millis + rng.random_range(0..3000), ..it })
+            .collect()
+    });
+    assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
+}
+
+#[test]
+#[should_panic(expected = "forged addresses are listed")]
+fn spoofed_bursts_with_two_source_ports_list_no_host() {
     let released = list_released_prefixes(6, |rng| {
         let bursts = draw_bursts(draw_sources("45.7.0.0/16", 5000, rng), 6..=14, rng).into_iter();
-        bursts.map(|it| FlowRecord { duration_millis: Some(2000), ..it }).collect()
+        bursts
+            .flat_map(|it| {
+                [it, FlowRecord { src_port: Some(rng.random_range(32_768..60_000)), ..it }]
+            })
+            .collect()
     });
     assert_eq!(count_hosts(&released), 0, "forged addresses are listed");
 }
