@@ -10,4 +10,6 @@
 - **Regressions:** An independent model that reviewed the first version hid ACK bots with 1,500 ports of 2 packets a second, because any rate sufficed, and slow bots with their own ports beside a heavy one.
   `ack_bots_with_a_pool_of_ports_are_listed_beside_spoofed_acks` and `slow_bots_with_ports_of_their_own_are_listed_beside_a_heavy_one` show them.
 - **Cost:** Slow bots on a second port leave the uploads' records. `slow_bots_on_a_second_port_are_listed` is an expected failure.
+- **Why it is not undone:** A build without the rule for ports lists the 20 slow bots, and again 9 innocent uploaders at 1 in 4,096. With the rule, the 30 fast bots and five sixths of the flood's packets are listed, and the member has its alert.
+  Blocking an innocent host at every member is worse than that sixth.
 - **Test:** `attack_with_the_packets_of_a_surge_lists_none_of_its_senders`.

@@ -14,4 +14,14 @@
 
   The first mends no case. The second mends one of ten, but every flood's last record is such a record behind a router with an inactive timeout. It would therefore make nearly every vote outlast the flood window, so neither was kept.
   At 1 in 4,096, many sources leave too few samples for any vote.
+- **Third attempt:** Every vote was held for 30 s or 60 s longer, which is the most that any rule on holding can gain. The holdout has 52 cases of pulses at each interval.
+
+  | Cases with 90% of their sources released | Now | 30 s longer | 60 s longer |
+  | --- | ---: | ---: | ---: |
+  | 1 in 1,000 | 51 | 52 | 52 |
+  | 1 in 4,096 | 16 | 16 | 16 |
+
+  It gains one case of 104, and would keep every ended flood in the results for that much longer, so it was not kept. A consortium whose exports are over 60 s apart can raise `flood_window_seconds`.
+- **Why no rule finds the rest:** At 1 in 4,096, a pulse of 30 s leaves one sample for each 137 packets a second. A source with none is absent from the records, and one with a single sample has the record of a forged address.
+  A few samples are those of an ordinary client. Two of the nine attacks get no vote even at the first member, whatever the hold.
 - **Test:** The `missed/pulses` patterns in `holdout/expected_failures.txt`.

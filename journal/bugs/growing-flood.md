@@ -12,3 +12,16 @@
 - **Cost:** 2 bytes for each peer in version 3 of the saved window. New heavy senders that join a steep daily rise are listed once they send a quarter of the threshold, as in 0.2.0: they leave the records of a growing botnet.
 - **Test:** `flood_that_grows_by_50_packets_a_second_each_second_is_listed` and `baseline_rises_by_at_most_a_quarter_of_the_threshold_in_300_seconds` in `missed_floods.rs`, and `rise_of_light_or_later_senders_lists_none_of_them` in `ordinary_senders.rs`, in `sodalis-detect/tests/detection`.
 - **A slower second baseline for regions** cannot help. `spoofed_flood_of_a_region_that_grows_slowly_gets_an_alert` and `daily_rise_of_a_large_region_gets_no_alert` draw their records from one generator with the same growth. They differ only in a constant 10,000 packets a second.
+- **A slower baseline for prefixes** was built, with the limit of 30 packets a second each second that 0.3.0 stated. `sodalis evaluate` ran two hours of DNS queries from random light sources to one address, rising to at most 300,000 a second.
+
+  | Growth a second | Epochs with an alert, now | With the slower baseline |
+  | ---: | ---: | ---: |
+  | 20 | 0 | 0 |
+  | 40 | 0 | 34 |
+  | 60 | 0 | 96 |
+  | 80 | 6 | 148 |
+  | 120 | 153 | 237 |
+
+  Each sample is one query from an address that does not return, which is what both a spoofer and the morning of a busy name server leave. So every alert that is gained for the first is a false one for the second, here for up to 25 minutes each day.
+  Any limit leaves a slower ramp, and no rule can list a forged source, so the attempt was not kept. `spoofed_flood_of_a_prefix_that_grows_slowly_gets_an_alert` is an expected failure.
+- **The other evasions** copy a legitimate sender's records field by field: a VPN's port, source port 443, MPEG's length, a data packet in 32, or an earlier life as a client. A flow record has no payload, so a rule that lists the copy lists the original.

@@ -18,4 +18,7 @@
 - **Regression:** An independent model that reviewed the fix showed that the slope absorbed a running flood if the rise stopped, for 42% of 150 epochs. The level now grows at most half a threshold more than the total's maximum.
   `alert_of_a_varying_flood_lasts_after_the_daily_rise_has_stopped` shows it.
 - **Open:** The total does not show a rise that begins while the flood varies, or that goes on while such a flood weakens. `alert_of_a_varying_flood_ends_if_a_daily_rise_begins_during_it` is an expected failure.
+- **Identical records:** In that test, the total after the flood's end is 250,000 packets a second above the level, and rises slowly. A flood that weakens to that rate and then grows beside steady traffic gives the same total in every epoch,
+  and both have only light random sources. So a rule that ends the first alert ends the second.
+- **Why it is not undone:** Without alerts for regions, a [spoofed flood of 19 Gbit/s](spoofed-region-flood-is-learned.md) has none, and hides real bots for an hour. An alert that lasts too long lists nobody.
 - **Test:** `alert_of_a_varying_flood_ends_during_a_daily_rise` and `alert_of_a_region_follows_each_kind_of_varying_flood`.

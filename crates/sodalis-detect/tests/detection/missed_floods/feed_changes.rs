@@ -90,6 +90,45 @@ fn steady_senders_of_bare_acks_are_learned_in_a_warm_up() {
     }
 }
 
+/// Asserts the listed hosts and the alerts of 20 senders of UDP that runs from the first record on, between
+/// `port_counts` source and destination ports.
+fn assert_votes_for_initial_udp(
+    port_counts: [u16; 2],
+    duration_millis: u32,
+    expected_counts: (usize, usize),
+) {
+    use rand::Rng;
+    let (mut member, mut rng) = (create_member(), SeededRng::seed_from_u64(1));
+    let senders = create_senders(Vector::Udp, 45, 20, 100);
+    for index in 0..30 {
+        let records = senders.iter().cycle().take(4000).map(|&sender| FlowRecord {
+            src_port: Some(rng.random_range(0..port_counts[0]) + 42_001),
+            dst_port: Some(rng.random_range(0..port_counts[1]) + 7777),
+            duration_millis: Some(duration_millis),
+            ..sender
+        });
+        let report = run_records(&mut member, records);
+        let counts = (list_hosts(&report).len(), report.activity.flood_rates.len());
+        assert_eq!(
+            counts, expected_counts,
+            "wrong counts: port_counts={port_counts:?} index={index}"
+        );
+    }
+}
+
+#[test]
+fn requests_and_answers_of_nat_addresses_are_learned_in_a_warm_up() {
+    assert_votes_for_initial_udp([20_000, 1], 0, (0, 0));
+    assert_votes_for_initial_udp([1, 20_000], 0, (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "wrong counts")]
+fn udp_flood_with_random_ports_that_runs_in_a_warm_up_is_listed() {
+    assert_votes_for_initial_udp([20_000, 20_000], 0, (20, 1));
+    assert_votes_for_initial_udp([20_000, 20_000], 9000, (20, 1));
+}
+
 #[test]
 fn voice_relay_with_many_calls_is_learned_in_a_warm_up() {
     use rand::Rng;

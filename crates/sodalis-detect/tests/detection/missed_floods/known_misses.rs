@@ -26,6 +26,39 @@ fn flood_that_runs_in_a_warm_up_is_listed_or_marked() {
 }
 
 #[test]
+#[should_panic(expected = "no vote")]
+fn reflection_that_begins_at_the_end_of_a_warm_up_is_listed() {
+    // The warm-up has two epochs, and the reflection runs for the last `seconds` of it.
+    let [early_count, late_count] = [8, 3].map(|seconds| {
+        let mut member = create_member();
+        run_idle_epochs(&mut member, 1);
+        let reports = [seconds, 10, 10, 10, 10, 10, 10, 10].map(|seconds: u32| {
+            let flood = create_senders(Vector::Dns, 45, 100, 200 * u64::from(seconds)).into_iter();
+            let duration_millis = Some(1000 * seconds - 500);
+            member.counter.set_arrival(9900);
+            run_records(&mut member, flood.map(|it| FlowRecord { duration_millis, ..it }))
+        });
+        list_hosts(&reports[7]).len()
+    });
+    assert_eq!(early_count, 100);
+    assert_eq!(late_count, 100, "no vote");
+}
+
+#[test]
+#[should_panic(expected = "no alert")]
+fn spoofed_flood_of_a_prefix_that_grows_slowly_gets_an_alert() {
+    let [is_fast_found, is_slow_found] = [500, 60].map(|growth_per_second| {
+        let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
+        let rates = (0..300_000).step_by(10 * growth_per_second);
+        let flood_epochs = rates.map(|rate| create_spoofed_flood(SPOOFED_SYNS, rate, 1, &mut rng));
+        let mut reports = flood_epochs.map(|flood| run_records(&mut member, flood));
+        reports.any(|report| !report.activity.flood_rates.is_empty())
+    });
+    assert!(is_fast_found);
+    assert!(is_slow_found, "no alert");
+}
+
+#[test]
 #[should_panic(expected = "no alert")]
 fn spoofed_flood_of_a_region_that_grows_slowly_gets_an_alert() {
     let (mut member, mut rng) = (create_idle_member(), SeededRng::seed_from_u64(1));
