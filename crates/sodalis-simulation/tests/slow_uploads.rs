@@ -1,5 +1,6 @@
 //! Uploads that reach only some groups in time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,7 +12,7 @@ use sodalis_simulation::cluster::{
     Cluster, ClusterOptions, ClusterShape, LayoutSize, create_consortium,
 };
 use sodalis_simulation::faults::Fault;
-use sodalis_simulation::world::run_simulation;
+use sodalis_simulation::world::{Machine, run_simulation};
 
 /// Runs `test` after two healthy epochs. No epoch may fail or leave out a healthy member.
 fn check_cluster(test: impl AsyncFnOnce(&Cluster)) {
@@ -109,6 +110,90 @@ fn slow_minority_beside_a_slow_majority_fails_no_epoch() {
             );
         });
         assert_eq!(report.violations, [""; 0]);
+    });
+}
+
+/// Delays the shards of each gateway in the next epoch until its offset in `offsets_millis`, and returns
+/// the number of that epoch's contributors.
+async fn count_delayed_contributors(cluster: &Cluster, offsets_millis: &[u64]) -> usize {
+    let nodes = cluster.nodes.iter_values().flatten();
+    let addresses = Vec::from_iter(nodes.map(|it| it.address.clone()));
+    cluster.sleep_until_offset(-100).await;
+    let epoch = cluster.get_current_epoch();
+    let delay_upload = async |(gateway, &offset_millis): (&Arc<Machine>, &u64)| {
+        gateway.conditions.send_modify(|it| it.stalled_bulk_addresses = addresses.clone());
+        tokio::time::sleep(Duration::from_millis(100 + offset_millis)).await;
+        gateway.conditions.send_modify(|it| it.stalled_bulk_addresses.clear());
+    };
+    join_all(cluster.gateways.iter().zip(offsets_millis).map(delay_upload)).await;
+    cluster.wait_for_result(epoch).await;
+    let results = cluster.list_results(&cluster.gateways[0]);
+    results.iter().find(|it| it.epoch == epoch).unwrap().contributors.len()
+}
+
+const EIGHT_MEMBERS: ClusterShape = ClusterShape { member_count: 8, ..ClusterShape::SMALLEST };
+
+#[test]
+fn new_leader_awaits_the_last_uploads_of_a_load_that_it_saw_as_a_follower() {
+    [GroupSet::THREE, GroupSet::FOUR].into_par_iter().for_each(|groups| {
+        run_simulation(0, async |world| {
+            world.set_groups(groups);
+            let cluster = Cluster::start_machines(&world, EIGHT_MEMBERS);
+            cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+            let kill_leaders = async {
+                cluster.sleep_until_offset(-100).await;
+                cluster.sleep_until_offset(5_000).await;
+                groups.into_iter().for_each(|it| cluster.find_leader(it).unwrap().kill_process());
+            };
+            let offsets_millis = [4_400, 4_400, 4_400, 4_400, 4_400, 4_400, 7_000, 8_000];
+            let (count, ()) =
+                tokio::join!(count_delayed_contributors(&cluster, &offsets_millis), kill_leaders);
+            assert_eq!(count, 8, "groups={groups}");
+        });
+    });
+}
+
+#[test]
+fn member_that_was_left_out_under_a_load_returns_with_its_earlier_delay() {
+    [(GroupSet::THREE, 1), (GroupSet::THREE, 3), (GroupSet::FOUR, 2)].into_par_iter().for_each(
+        |(groups, miss_count)| {
+            run_simulation(0, async |world| {
+                world.set_groups(groups);
+                let cluster = Cluster::start_machines(&world, EIGHT_MEMBERS);
+                cluster.wait_for_result(TestConsortium::FIRST_EPOCH).await;
+                let count_contributors = async |last_millis| {
+                    count_delayed_contributors(
+                        &cluster,
+                        &[&[4_400; 7][..], &[last_millis]].concat(),
+                    )
+                    .await
+                };
+                assert_eq!(
+                    count_contributors(6_000).await,
+                    8,
+                    "groups={groups}: the control fails"
+                );
+                for _ in 0..miss_count {
+                    assert_eq!(count_contributors(9_000).await, 7);
+                }
+                assert_eq!(
+                    count_contributors(6_000).await,
+                    8,
+                    "groups={groups}, miss_count={miss_count}"
+                );
+            });
+        },
+    );
+}
+
+/// The groups have more nodes than shards, and the voters are the first to get none.
+#[test]
+fn leader_without_shards_awaits_uploads_that_outlast_the_maximum_seal_deadline() {
+    run_simulation(0, async |world| {
+        let cluster =
+            Cluster::start_machines(&world, ClusterShape { learner_count: 6, ..EIGHT_MEMBERS });
+        cluster.wait_for_result(TestConsortium::FIRST_EPOCH + 1).await;
+        assert_eq!(count_delayed_contributors(&cluster, &[12_000; 8]).await, 8);
     });
 }
 

@@ -136,6 +136,8 @@ async fn propose_records(
         let (fence, silent_groups) = (state.get_fence(), views.borrow_and_update().silent_groups);
         let ended_intervals = context.liveness.list_ended_intervals();
         let uploading_members = context.uploads.get_members();
+        let certificate_ages =
+            context.uploads.list_certificate_ages(|epoch| !arrivals.contains_key(epoch));
         let copy_backlog_epochs = context.probes.list_copy_backlogs();
         let planner = Planner {
             group: context.group,
@@ -146,6 +148,7 @@ async fn propose_records(
             leadership_millis: clock.compute_age(scaled_election_time).as_millis() as u64,
             arrivals: &arrivals,
             uploading_members: &uploading_members,
+            certificate_ages: &certificate_ages,
             copy_backlog_epochs: &copy_backlog_epochs,
             catch_up_millis,
             overload_allowance_millis: context.get_group_overload_allowance().as_millis() as u64,

@@ -168,17 +168,35 @@ impl AcceptanceTask {
     /// Returns `None` if no node is live.
     async fn check_roster(&self, roster: &Arc<Roster>, must_be_durable: bool) -> Option<()> {
         let rankings = self.shares.get_rankings(self.context.group, roster);
-        let checks = rankings.shards_by_address.iter().map(|(address, shards)| {
+        let check_shards = |address, shards| {
             let check = ShardCheck {
                 header: self.header.clone(),
                 submission_id: self.submission_id,
-                shards: shards.clone(),
+                shards,
                 must_be_durable,
                 waited_millis: 0,
             };
             self.check_node(address, check)
+        };
+        let evaluators = &rankings.shards_by_address;
+        let checks =
+            evaluators.iter().map(|(address, shards)| check_shards(address, shards.clone()));
+        // A leader must know which uploads have started, and any voter may become it. No acceptance waits for that.
+        let idle_voters = roster.nodes.iter().filter(|node| {
+            !must_be_durable
+                && node.is_voter
+                && node.is_usable()
+                && !evaluators.contains_key(&node.address)
         });
-        join_all(checks).await.pop()
+        let notify_voters = async {
+            join_all(idle_voters.map(|node| check_shards(&node.address, Vec::new()))).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            mut answers = join_all(checks) => answers.pop(),
+            never = notify_voters => never,
+        }
     }
 
     async fn check_node(&self, address: &str, check: ShardCheck) {

@@ -45,6 +45,8 @@ impl Milestones {
         let mut known = None;
         loop {
             let find_change = |state: &GroupState| {
+                // This runs at every change, so no further task has to wake for it.
+                self.context.uploads.record_certificates(state);
                 Some(summarize_state(state)).filter(|summary| known.as_ref() != Some(summary))
             };
             known = Some(self.context.wait_for_state(find_change).await);

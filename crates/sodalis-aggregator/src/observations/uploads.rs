@@ -1,5 +1,5 @@
-//! The uploads that this node has seen start, and their standby copies. A leader waits longer while most
-//! uploads are incomplete, or while they wait for the group's own copies.
+//! The uploads that this node has seen start and end, and their standby copies. A leader waits longer while
+//! most uploads are incomplete, or while they wait for the group's own copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -7,13 +7,15 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use sodalis_net::timeouts::TOLERATED_STALL;
 use sodalis_protocol::Epoch;
-use sodalis_protocol::epoch::{GroupState, UploadingMembers};
+use sodalis_protocol::epoch::{CertificateAges, GroupState, UploadingMembers};
 use sodalis_protocol::submission::SubmissionHeader;
 use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct UploadLog {
     members: Mutex<Arc<UploadingMembers>>,
+    /// When this node applied each certificate of an unsealed epoch. It needs them if it becomes the leader.
+    certificate_times: Mutex<BTreeMap<Epoch, Vec<Instant>>>,
     /// Since when each epoch has had a standby copy in progress. Each such copy holds a reference.
     copy_start_times: Mutex<BTreeMap<Epoch, Weak<Instant>>>,
 }
@@ -29,6 +31,27 @@ impl UploadLog {
 
     pub fn get_members(&self) -> Arc<UploadingMembers> {
         self.members.lock().clone()
+    }
+
+    pub fn record_certificates(&self, state: &GroupState) {
+        let mut times = self.certificate_times.lock();
+        times.retain(|&epoch, _| !state.is_sealed(epoch));
+        for (&epoch, open) in state.get_open_epochs() {
+            if !state.is_sealed(epoch) {
+                times.entry(epoch).or_default().resize(open.certificates.len(), Instant::now());
+            }
+        }
+    }
+
+    pub fn list_certificate_ages(&self, is_needed: impl Fn(&Epoch) -> bool) -> CertificateAges {
+        let list_ages =
+            |times: &[Instant]| times.iter().map(|it| it.elapsed().as_millis() as u64).collect();
+        let times = self.certificate_times.lock();
+        times
+            .iter()
+            .filter(|(epoch, _)| is_needed(epoch))
+            .map(|(&epoch, it)| (epoch, list_ages(it)))
+            .collect()
     }
 
     /// The copy counts as in progress until the result is dropped.

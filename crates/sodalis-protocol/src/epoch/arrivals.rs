@@ -13,6 +13,9 @@ use crate::{Epoch, GroupSet, Name};
 /// The members whose header has reached a node, for each epoch that its group has yet to seal.
 pub type UploadingMembers = BTreeMap<Epoch, BTreeSet<Name>>;
 
+/// How many milliseconds ago a node applied each certificate of an unsealed epoch, oldest first.
+pub type CertificateAges = BTreeMap<Epoch, Vec<u64>>;
+
 /// The arrivals of each closed epoch that the group has yet to seal.
 pub type ArrivalsByEpoch = BTreeMap<Epoch, Arrivals>;
 
@@ -74,6 +77,15 @@ impl Arrivals {
             has_failover: has_new_leader,
             is_overloaded: false,
         }
+    }
+
+    /// Returns the arrivals of a new leader, which saw the certificates at `certificate_millis` as a follower.
+    /// Most uploads were incomplete until it had `majority_count` of them.
+    pub(super) fn inherit_times(self, certificate_millis: &[u64], majority_count: usize) -> Self {
+        let majority_millis = certificate_millis.iter().take(majority_count).max();
+        let majority_millis = majority_millis.copied().unwrap_or(0);
+        let last_event_millis = certificate_millis.last().copied();
+        Self { majority_millis, backlog_end_millis: majority_millis, last_event_millis, ..self }
     }
 
     /// Returns when the last uploads have had as long again as most have taken.

@@ -39,7 +39,7 @@ mod version_recording;
 
 pub use crate::statement_error::StatementError;
 pub use admission::EvaluationQueue;
-pub use arrivals::{Arrivals, ArrivalsByEpoch, UploadingMembers};
+pub use arrivals::{Arrivals, ArrivalsByEpoch, CertificateAges, UploadingMembers};
 pub use contact::{ContactDuration, ContactDurations, WorkingInterval};
 pub use delays::{DelayCause, DelayDetector};
 pub use instance::ViewTimers;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{
-    ArrivalsByEpoch, ContactDurations, EpochState, EvaluationQueue, GroupState, MissingBodies,
-    Record, StatementStore, UploadingMembers, ViewTimers, WorkingInterval,
+    ArrivalsByEpoch, CertificateAges, ContactDurations, EpochState, EvaluationQueue, GroupState,
+    MissingBodies, Record, StatementStore, UploadingMembers, ViewTimers, WorkingInterval,
 };
 use crate::config::Tenure;
 use crate::ledger::{Entry, Outcome};
@@ -29,6 +29,8 @@ pub struct Planner<'a> {
     /// The [`Plan::arrivals`] of this leader's last plan.
     pub arrivals: &'a ArrivalsByEpoch,
     pub uploading_members: &'a UploadingMembers,
+    /// Is read only for the epochs that `arrivals` lacks.
+    pub certificate_ages: &'a CertificateAges,
     /// The epochs for which a node of this group has a backlog of standby copies.
     pub copy_backlog_epochs: &'a BTreeSet<Epoch>,
     /// By how much a gateway's timeouts for this group are longer, because most of its voters lack CPU time.

@@ -189,11 +189,27 @@ impl Planner<'_> {
             sealed.chunk_by(PartialEq::eq).filter(|it| it.len() >= quorum).map(|it| it[0]);
         let vouched = Manifest::from_contributions(epoch, configuration_hash, vouched);
         let known = self.arrivals.get(&epoch).copied();
-        let has_new_leader = self.leadership_millis < self.get_millis_since_close(epoch);
-        let known = known
-            .unwrap_or_else(|| Arrivals::new(open.participation.uploaded.len(), has_new_leader));
+        let known = known.unwrap_or_else(|| self.create_arrivals(epoch, open));
         let arrivals = arrivals.entry(epoch).or_insert(known);
         self.is_seal_due(epoch, open, &vouched, arrivals).then_some(Record::Seal(vouched))
+    }
+
+    fn create_arrivals(&self, epoch: Epoch, open: &EpochState) -> Arrivals {
+        let elapsed_ms = self.get_millis_since_close(epoch);
+        let has_new_leader = self.leadership_millis < elapsed_ms;
+        let arrivals = Arrivals::new(open.participation.uploaded.len(), has_new_leader);
+        let Some(ages) = self.certificate_ages.get(&epoch).filter(|_| has_new_leader) else {
+            return arrivals;
+        };
+        let upload_count =
+            self.uploading_members.get(&epoch).map_or(0, |it| it.len()).max(ages.len());
+        let member_count = self.consortium.get_configuration(epoch).members.len();
+        // The first number of certificates for which `is_majority_delayed` is false.
+        let majority_count = upload_count
+            .div_ceil(2)
+            .min(upload_count.saturating_sub(get_tolerated_count(member_count)));
+        let times = Vec::from_iter(ages.iter().map(|&age_ms| elapsed_ms.saturating_sub(age_ms)));
+        arrivals.inherit_times(&times, majority_count)
     }
 
     /// Returns whether the members have had a quorum for less than `max_seal_deadline_ms` in total, since
@@ -325,7 +341,7 @@ impl Planner<'_> {
         let is_majority_delayed = self.is_majority_delayed(epoch, &awaited, certified.len());
         arrivals.observe_majority(is_majority_delayed, elapsed_ms);
         // The last uploads can end together, after a pause that grows with the load. A member that misses
-        // the end of that wait does not count in the next epoch.
+        // the end of that wait gets only the shortest one in the next epoch.
         let references = recent.iter().rev().filter(|it| it.uploaded.len() > certified.len() / 2);
         let references = Vec::from_iter(references.take(REFERENCE_EPOCH_COUNT));
         let was_counted = |name: &&Name| {
@@ -349,8 +365,16 @@ impl Planner<'_> {
         // In a general overload, a result without a healthy member is worse than none.
         let is_on_schedule = is_on_schedule
             || running_count > 0 && arrivals.majority_millis >= timing.max_seal_deadline_ms;
+        // Under a load, no certificate arrives within `seal_deadline_ms`. So any member that was left out
+        // needs the shortest of those waits to return.
+        let awaits_returning_member = is_loaded
+            && elapsed_ms < arrivals.get_pause_limit_millis(timing.vote_deadline_ms)
+            && elapsed_ms < arrivals.get_load_deadline_millis()
+            && self.keeps_majority_rate(epoch, arrivals)
+            && self.count_uploads(epoch, awaited.iter().copied()) > 0;
         // Without a load, one member alone cannot prolong the wait.
         let expects_arrival = running_count > usize::from(!is_loaded) && is_on_schedule
+            || awaits_returning_member
             || self.expects_arrival(epoch, open, &awaited, arrivals);
 
         // The previous seal decides who is expected. A fenced group makes none.

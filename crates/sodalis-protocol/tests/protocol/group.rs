@@ -36,6 +36,7 @@ pub fn create_default_planner<'a>(
         leadership_millis: 0,
         arrivals: const { &ArrivalsByEpoch::new() },
         uploading_members: const { &UploadingMembers::new() },
+        certificate_ages: const { &std::collections::BTreeMap::new() },
         copy_backlog_epochs: const { &BTreeSet::new() },
         catch_up_millis: 0,
         overload_allowance_millis: 0,
