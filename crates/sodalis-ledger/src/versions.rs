@@ -136,22 +136,16 @@ impl VersionStore {
     /// Adds the recorded versions of the `installed` file. A process that has missed the change of all
     /// groups' authorities or addresses has no other source.
     pub fn merge_installed_file(&self, installed: &Consortium) {
-        // The history has every version that an entry before this extent records, so it is read second.
         let extent = LedgerExtent::from_ledger(self.ledger.get());
-        let known_count = self.history.borrow().get_versions().len();
-        if let Some(version) = installed.get_versions().get(known_count)
-            && let Some(entry) = version.find_entry()
-            && entry.epoch < extent.next_epoch
-        {
-            tracing::warn!(
-                "ignoring the installed configuration: the ledger's entry of epoch {} does not record its \
-                 version {}",
-                entry.epoch,
-                version.configuration.version
-            );
-        } else if let Err(error) =
-            extend_history(&self.history, |known| known.merge_file(installed))
-        {
+        let merge = |known: &Consortium| {
+            let merged = known.merge_file(installed)?;
+            if extent.allows_extension(known, &merged) {
+                return Ok(merged);
+            }
+            tracing::warn!("ignoring the installed configuration, which contradicts the ledger");
+            Ok(known.clone())
+        };
+        if let Err(error) = extend_history(&self.history, merge) {
             tracing::warn!("ignoring the installed configuration: {error}");
         }
     }

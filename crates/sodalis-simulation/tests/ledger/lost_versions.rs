@@ -97,10 +97,10 @@ fn two_groups_add_no_version_that_invalidates_a_published_entry() {
 fn installed_file_adds_no_version_that_the_ledger_contradicts() {
     let installed = create_history(&create_entries(true));
     let get_version = |store: &VersionStore| store.get_history().borrow().get_latest().version;
-    // After failures alone, the groups may have kept the version, so a start leaves the decision to them.
+    // After failures alone, the groups may have kept the version, and the file may be its only source.
     for (entries, expected_versions) in [
         (Vec::new(), [2, 2]),
-        (create_entries(false), [1, 2]),
+        (create_entries(false), [2, 2]),
         (create_published_entries(), [1, 1]),
     ] {
         run_simulation(0, async |world| {
