@@ -97,16 +97,18 @@ pub async fn yield_to_rival_group<S: StateMachine>(node: &Node<S>, request: Yiel
     }
 }
 
-/// Returns the voters of the group to which this node has yielded, if any, once they have had no majority in two polls.
+/// Returns the voters of the group to which this node has yielded, if any, once none has had its log in two polls. If
+/// this node resumed beside a minority, the others would join it when they return.
 pub async fn wait_for_end_of_rival_group<S: StateMachine>(
     node: &Node<S>,
     own_log: &LogSummary,
 ) -> BTreeSet<NodeId> {
     let (voters, mut silent_poll_count) = (node.rival_voters.send_replace(BTreeSet::new()), 0);
+    let has_rival_log = |report: &LogReport| !list_voters(&report.log).is_disjoint(&voters);
     while !voters.is_empty() && silent_poll_count < 2 {
         sleep(node.config.timeouts.proposal).await;
         silent_poll_count += 1;
-        if 2 * query_nodes(node, &voters).await.len() > voters.len() {
+        if query_nodes(node, &voters).await.iter().any(has_rival_log) {
             silent_poll_count = 0;
             tracing::error!(
                 ?voters,

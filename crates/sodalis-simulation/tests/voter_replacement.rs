@@ -259,6 +259,7 @@ fn check_resumption_after_yielding(has_outage: bool, restarted_count: usize) {
         if has_outage {
             group.machines[..2].iter().for_each(|machine| machine.cut_power());
             sleep(Duration::from_secs(20)).await;
+            assert!(!voters.iter().any(|it| it.is_ready()), "it has resumed beside a rival");
             group.check_recovery().await;
         }
         for voter in &voters[..restarted_count] {

@@ -164,8 +164,8 @@ impl EpochCounter {
         self.report_loss(is_uncertain.then_some((period, LossCause::ClockUncertain)));
     }
 
-    /// States that the following records arrived at `arrival`. If that is in another epoch, it
-    /// first counts and clears `earlier_records`. Returns that time on the [`ArrivalClock`].
+    /// States that the following records arrived at `arrival`. It first counts and clears
+    /// `earlier_records`. Returns that time on the [`ArrivalClock`].
     pub fn add_arrival(
         &mut self,
         arrival: SystemTime,
@@ -176,21 +176,24 @@ impl EpochCounter {
             return self.arrival_clock.get_past_millis(self.system.read_instant(), Duration::ZERO);
         };
         let age = reading.wall_time.duration_since(arrival).unwrap_or_default();
-        if let Some(epoch) = self.limit_age(age) {
+        let DecodedRecords { records, omitted, .. } = earlier_records;
+        if records.len() + omitted.outbound_records.len() > 0 || omitted.totals.record_count > 0 {
             self.count_records(earlier_records);
+        }
+        if let Some(epoch) = self.limit_age(age) {
             self.switch_epoch(epoch, decoder);
         }
         self.arrival_clock.get_past_millis(reading.instant, self.max_age)
     }
 
-    /// Counts and clears the records.
+    /// Counts and clears the records, which have the time of the last arrival.
     pub fn count_records(&mut self, decoded: &mut DecodedRecords) {
         let DecodedRecords { records, omitted, exporter } = decoded;
         if let Some(pending) = &mut self.pending {
             pending.counter.set_exporter(*exporter);
-            let epoch_millis = pending.assignment.timing.get_epoch_millis();
-            let remaining_millis = pending.get_time_to_close().as_millis() as u64;
-            pending.counter.set_arrival(epoch_millis.saturating_sub(remaining_millis));
+            let start_millis = pending.assignment.timing.get_start_millis(pending.epoch);
+            let arrival_millis = pending.reading.get_past_millis(self.max_age);
+            pending.counter.set_arrival(arrival_millis.saturating_sub(start_millis));
             pending.counter.add_selected_records(records, omitted);
             if let Some(watched) = &pending.assignment.watched_sources {
                 pending.traffic += watched.measure_records(records, omitted.totals);

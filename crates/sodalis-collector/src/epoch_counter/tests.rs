@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use sodalis_detect::Counts;
 use sodalis_protocol::LossCause::*;
 use sodalis_protocol::config::Timing;
+use sodalis_protocol::rpc::encode_message;
 
 use self::Event::*;
 use super::*;
@@ -28,6 +29,7 @@ struct State {
     /// After this many further reads, the process pauses for 10 s and its socket overflows.
     reads_until_pause: Option<usize>,
     events: Vec<Event>,
+    encoded_counts: Vec<u8>,
 }
 
 struct Machine {
@@ -79,8 +81,10 @@ impl CountSink for Machine {
         self.state.lock().is_time_uncertain
     }
 
-    fn push_counts(&self, epoch: Epoch, _: Counts) {
-        self.state.lock().events.push(Pushed(epoch.0));
+    fn push_counts(&self, epoch: Epoch, counts: Counts) {
+        let mut state = self.state.lock();
+        state.events.push(Pushed(epoch.0));
+        state.encoded_counts.extend(encode_message(&counts));
     }
 
     fn record_loss(&self, epoch: Epoch, cause: LossCause) {
@@ -178,6 +182,22 @@ impl TestListener {
     fn take_losses(&self) -> Vec<Event> {
         self.take_events().into_iter().filter(|event| matches!(event, Loss(..))).collect()
     }
+}
+
+#[test]
+fn times_of_records_follow_their_arrival_and_not_their_reading() {
+    let encode_counts = |arrival_millis: [u64; 2], reading_millis| {
+        let mut listener = TestListener::create_idle();
+        listener.change_state(|state| state.millis = reading_millis);
+        listener.read_batch(&arrival_millis, true);
+        listener.machine.read_state(|state| state.encoded_counts.clone())
+    };
+    let expected = encode_counts([15_500, 17_000], 17_000);
+    for reading_millis in [19_000, 26_000, 41_000] {
+        let actual = encode_counts([15_500, 17_000], reading_millis);
+        assert_eq!(actual, expected, "reading_millis={reading_millis}");
+    }
+    assert_ne!(encode_counts([16_500, 17_000], 17_000), expected);
 }
 
 #[test]
