@@ -66,7 +66,7 @@ pub fn extend_history(
 pub fn read_history(installed_path: &Path, data_directory: &Path) -> anyhow::Result<Consortium> {
     let installed = parse_file(installed_path, str::parse)?;
     let stored_path = data_directory.join(STORED_CONSORTIUM_FILE);
-    if !stored_path.exists() {
+    if !stored_path.exists() || is_history_discarded(|name| data_directory.join(name).exists()) {
         return Ok(installed);
     }
     let stored: Consortium = parse_file(&stored_path, str::parse)?;
@@ -192,12 +192,16 @@ impl VersionStore {
     }
 }
 
+/// Returns whether a start discards the stored history. `has_file` tests for a name in the data directory.
+fn is_history_discarded(has_file: impl Fn(&str) -> bool) -> bool {
+    has_file(CONTRADICTION_FILE) && !has_file("ledger")
+}
+
 /// Sets the stored history aside if its contradicted ledger has been moved away. The process then takes
 /// the versions from the groups, as with an empty data directory.
 fn discard_contradicted_history(disk: &dyn Disk) -> std::io::Result<()> {
     let names = disk.list_directory("")?;
-    let has_file = |name: &str| names.iter().any(|other| other == name);
-    if has_file(CONTRADICTION_FILE) && !has_file("ledger") {
+    if is_history_discarded(|name| names.iter().any(|other| other == name)) {
         tracing::warn!("moving {STORED_CONSORTIUM_FILE} to {CONTRADICTED_CONSORTIUM_FILE}");
         ignore_not_found(disk.rename_file(STORED_CONSORTIUM_FILE, CONTRADICTED_CONSORTIUM_FILE))?;
         disk.sync_path("")?;

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ipnet::IpNet;
+use redb::ReadableDatabase;
 use sodalis_blocklist::{Blocklist, BlocklistSettings, Listings, PrefixSet};
 use sodalis_sketch::{Attributes, Kind, Port, Protocol};
 
 use super::*;
+use crate::events::{Tracker, rebuild_event_log};
 
 const PAGE_BYTES: usize = 4096;
 const EPOCHS_PER_HOUR: u64 = 360;
@@ -227,4 +229,20 @@ fn damaged_page_costs_no_intact_rows_whose_results_the_size_limit_has_deleted() 
     // Only the root page of the trends has so many hours.
     let large_loss_count = lost_hour_counts.iter().filter(|&&count| count > 12).count();
     assert!(large_loss_count <= 2 && lost_hour_counts.len() > 20, "{lost_hour_counts:?}");
+}
+
+/// A known issue: an extension has no event, so a later `source_expired` can state the earlier expiry.
+#[test]
+#[should_panic(expected = "the rebuilt log lacks an extension")]
+fn rebuilt_event_log_has_the_expiries_of_extended_entries() {
+    let directory = TempDir::new().unwrap();
+    apply_results(&open_store(&directory), 0..3);
+    let database = redb::Database::open(directory.path().join(Store::FILE_NAME)).unwrap();
+    let list_entries =
+        || Tracker::read_state(&database.begin_read().unwrap()).unwrap().list_entries();
+    let (entries, transaction) = (list_entries(), database.begin_write().unwrap());
+    rebuild_event_log(&database.begin_read().unwrap(), &transaction, false).unwrap();
+    transaction.commit().unwrap();
+    assert_eq!(list_entries()[1..], entries[1..]);
+    assert_eq!(list_entries()[0], entries[0], "the rebuilt log lacks an extension");
 }

@@ -174,3 +174,22 @@ fn installed_file_adds_recorded_versions_and_must_not_contradict_one() {
         assert!(error.to_string().contains("contradicts version"), "{error}");
     }
 }
+
+#[test]
+fn tools_ignore_a_contradicted_history_that_the_next_start_discards() {
+    let (directory, first) = (TempDir::new().unwrap(), TestConsortium::new(5));
+    let (get_path, (_, stored)) = (|name| directory.path().join(name), create_chain(&first));
+    open_history(&directory, &stored).unwrap();
+    std::fs::write(get_path("installed.toml"), first.consortium.encode_file()).unwrap();
+    let read_version = || {
+        read_history(&get_path("installed.toml"), directory.path()).unwrap().get_latest().version
+    };
+    assert_eq!(read_version(), 2);
+    std::fs::write(get_path(CONTRADICTION_FILE), "").unwrap();
+    std::fs::create_dir(get_path("ledger")).unwrap();
+    assert_eq!(read_version(), 2);
+    std::fs::remove_dir(get_path("ledger")).unwrap();
+    assert_eq!(read_version(), 1);
+    let started = open_history(&directory, &first.consortium).unwrap();
+    assert_eq!(started.get_history().borrow().get_latest().version, 1);
+}
