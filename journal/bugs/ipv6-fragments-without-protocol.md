@@ -5,8 +5,10 @@
 - **Cause:** softflowd exports a later IPv6 fragment with protocol 0, on which no service receives data.
 - **Fix:** an IPv6 record with that value is a later fragment.
 - **Regressions:** an independent model that reviewed it showed two. With the same rule for 44, the fragment header, two tunnels were listed whose exporter stated that for first fragments too. And 30 bots with short packets of protocol 0 got no vote.
-- **Second fix:** the sender's other records decide about protocol 44, and about short packets of protocol 0. With first fragments they are later ones, and without any they are `other_protocol`, as in 0.4.0.
-- **Identical records:** long packets of protocol 0 without first fragments are a hop-by-hop flood, or reflectors whose first fragments a filter on their port has dropped. They get the rate limit, because the alternative blocks name servers.
+- **Second fix:** protocol 44, and short packets of protocol 0, take the vector of their sender's first fragments. Without any, they need the senders and the rate of an unserved protocol, as in 0.4.0, and get the vote `fragment`.
+- **Undone:** the vote `other_protocol` for those. An independent model got 100 name servers blocked with it, whose first fragments a filter had dropped.
+- **Identical records:** such packets without first fragments are a direct flood, or reflectors whose first fragments were filtered or have protocol 44 too. They get the rate limit, because the alternative blocks name servers.
+  Light senders of them may be real reflectors, so the flood is not called spoofed, as for any other fragments.
   Undoing the fix would also block ordinary tunnels at every member with softflowd, which is worse. Tunnels with only protocol 44 leave the records of a flood of that protocol.
-- **Test:** `ipv6_tunnels_whose_later_fragments_have_no_protocol_are_not_listed` and `short_ipv6_packets_of_protocol_0_are_a_direct_flood_without_first_fragments`.
+- **Test:** `ipv6_tunnels_whose_later_fragments_have_no_protocol_are_not_listed` and `short_ipv6_packets_of_protocol_0_without_first_fragments_get_a_rate_limit`.
   `long_ipv6_packets_of_protocol_0_are_a_direct_flood` and `eight_ipv6_tunnels_with_only_protocol_44_are_not_listed` are expected failures.

@@ -9,4 +9,5 @@
   The window gap covers the first 20 s alone, because a loss has its own mark.
 - **Result:** The reviewer's case lists 1,000 of 1,000 reflectors on real processes.
 - **Open:** A flood whose own records are that long or late is still learned, as is any flood after a loss in the first 30 s. Those are the records of steady tunnels whose first export was lost.
+  An independent model showed the second case with an exporter that started behind a full link. The results are marked incomplete while the link is full. `losses_from_an_exporters_first_record_on_hide_no_later_flood` is an expected failure.
 - **Test:** `losses_after_a_warm_up_hide_no_flood_and_repeat_no_mark`, and from the other side `steady_tunnels_whose_first_records_are_lost_are_not_listed`, with 480 combinations of timeout, delay, phase and loss.

@@ -79,7 +79,7 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
         // A tunnel's packets exceed the MTU only by its header.
         let is_short = (1..MIN_AMPLIFIED_BYTES).contains(&get_packet_bytes(record));
         let purpose = match is_short {
-            // Protocol 0 is also the hop-by-hop header. The sender's first fragments decide.
+            // Protocol 0 is also the hop-by-hop header. Without first fragments, it needs the evidence of an unserved protocol.
             true if record.protocol == Some(0) && !record.is_later_fragment => Purpose::Unserved,
             true => Purpose::Datagram,
             false => Purpose::Amplified,
@@ -98,7 +98,7 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
         // It may be a reply, whose sender must not be blocked.
         (ICMP | ICMPV6, None) if !record.is_later_fragment => (Vector::IcmpReply, Purpose::Control),
         (ICMP | ICMPV6, _) => (Vector::Icmp, Purpose::Control),
-        // The IPv6 fragment header. It counts as a protocol of its own unless the sender has first fragments.
+        // The IPv6 fragment header. Some exporters state it for first fragments too, so it shows no amplification.
         (44, _) if record.src_addr.is_ipv6() => (Vector::Fragment, Purpose::Unserved),
         (GRE, _) => (Vector::Gre, Purpose::Datagram),
         // IP in IP, 6in4, ESP, AH, EtherIP, L2TP, SCTP and MPLS in IP.

@@ -293,8 +293,7 @@ fn assign_icmp_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
 }
 
 /// Later fragments have no ports, so they take the vector and the ports of the sender's heaviest
-/// record that can hold their first fragments. Without one they count as reflected, unless they
-/// all have [`Purpose::Unserved`] and therefore need not be later fragments.
+/// record that can hold their first fragments. Without one they count as reflected.
 fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
     let is_fragment = |row: &FloodRow<F>| row.vector == Vector::Fragment;
     let fragment_samples: f32 = rows.iter().filter(|it| is_fragment(it)).map(|it| it.samples).sum();
@@ -315,10 +314,6 @@ fn assign_fragments<F: AddressFamily>(rows: &mut [FloodRow<F>]) {
             row.purpose =
                 if first.purpose == Purpose::Answer { Purpose::Amplified } else { first.purpose };
             (row.source_port, row.port) = (first.source_port, first.port);
-        }
-    } else if rows.iter().all(|row| !is_fragment(row) || row.purpose == Purpose::Unserved) {
-        for row in rows.iter_mut().filter(|row| is_fragment(row)) {
-            row.vector = Vector::OtherProtocol;
         }
     }
 }

@@ -111,8 +111,8 @@ fn list_protocol_0_vectors(packet_bytes: u64, has_first_fragments: bool) -> Vec<
 }
 
 #[test]
-fn short_ipv6_packets_of_protocol_0_are_a_direct_flood_without_first_fragments() {
-    assert_eq!(list_protocol_0_vectors(68, false), [Vector::OtherProtocol; 30]);
+fn short_ipv6_packets_of_protocol_0_without_first_fragments_get_a_rate_limit() {
+    assert_eq!(list_protocol_0_vectors(68, false), [Vector::Fragment; 30]);
     assert_eq!(list_protocol_0_vectors(68, true), []);
 }
 

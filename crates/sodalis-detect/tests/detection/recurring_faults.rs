@@ -66,6 +66,17 @@ fn losses_after_a_warm_up_hide_no_flood_and_repeat_no_mark() {
 }
 
 #[test]
+#[should_panic(expected = "the flood is learned")]
+fn losses_from_an_exporters_first_record_on_hide_no_later_flood() {
+    let mut member = create_member();
+    let reports: [_; 12] = std::array::from_fn(|index| {
+        member.detector.exclude_from_baselines();
+        run_records(&mut member, create_senders(Vector::Gre, 45, 10 * u8::from(index >= 6), 30_000))
+    });
+    assert_eq!(list_hosts(&reports[11]).len(), 10, "the flood is learned");
+}
+
+#[test]
 fn steady_tunnels_whose_first_records_are_lost_are_not_listed() {
     for (timeout_epochs, delay_epochs) in [(1, 0), (2, 0), (3, 0), (6, 0), (1, 2), (1, 4), (6, 1)] {
         for (loss_index, loss_count) in (1..9).flat_map(|it| [(it, 1), (it, 3), (it, 6)]) {
