@@ -63,3 +63,9 @@ Each run had five epochs at each rate, on four cores that lost 2% to 30% of thei
 
 Release 0.4.0 left out up to six members of an epoch, and withheld four epochs. In one of those, all gateways had missed their slots. This rule left out one member once, and two once.
 So it is far better for healthy members than the release. The longer wait left out nobody, but failed epochs instead, and lets one slow member do so. The rule stays, and so does its known issue.
+
+## An open lead
+
+In one run of an independent model, all nodes had links of 35 Mbit/s, and a published epoch lacked 3 of 10 healthy members. The epoch two before it was still unsealed at its deadline.
+Until that failure was final, 1.2 s after the close, the groups therefore [refused the uploads](bugs/submissions-for-future-epochs.md) as not open yet, and the gateways' retries started them at different times.
+The logs do not show when the majority ended, so it is not known whether that refusal or the full links put those three behind. It was not repeated, and nothing was changed.

@@ -12,8 +12,10 @@ Found by a review of the known limits. In each, the groups see exactly what they
 
 **Old gateways.** One gateway may be the only holder of a result, so only waiting for all is safe. One member could then stop the ledger after every restart. The declared path, `recovery restore`, does wait for all.
 
-**Founding.** The keys and version 1 are the same in both cases, and all else is lost. Waiting for five gateways after `group init` would close it. But a new consortium could then record no version, not even one that corrects a
-member's key, and the deployment guide's `status` would fail until five members had joined. An option to skip that wait would be the same statement as `group init` itself.
+**Founding.** The keys and version 1 are the same in both cases, and all else is lost. So the groups can avoid the second entry only if a new consortium signs nothing either.
+That was built: founded groups waited for five gateways, like restarted ones. The expected failure then passed, but `new_consortium_that_restarts_without_gateways_continues_once_it_is_founded_again` failed, because the ledger stood still.
+Every consortium whose groups start after its first close would have no entry until five members had joined, which the deployment guide puts after the groups' check. It could record no version meanwhile, not even one that corrects a member's key.
+That trades a stall in nearly every founding for a command that the runbook forbids, and five gateways without the results would still allow the second entry. So it was undone. An option to skip the wait would be the same statement as `group init` itself.
 
 **Ignored processes.** A result can be kept only if somebody has its certificate. The operators name the member, or sign without their group, to give exactly that up.
 
