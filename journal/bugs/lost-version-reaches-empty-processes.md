@@ -14,6 +14,9 @@
   - Always demanding two groups. A process that has missed the rotation of all other groups' authorities can reach only one.
   - Dropping a version that a valid entry contradicts. Retired keys could then undo their own revocation, and no part of a process expects its history to shrink.
   - Refusing a file's version whenever the ledger has passed its entry. The groups may have kept it, and a gateway can get the checkpoint first. It was built for running processes, and failed three tests in which only the files have a pending version.
+- **A review of the fix,** by another independent model, found two faults on real processes.
+  - A regression: a command kept no offer between two groups, and so relied on long polls at one node of each. With a hung node in all groups but one, 4 of 15 exports failed. It now asks the nodes that have answered, and so does a process whose polls hang.
+  - The start's check skipped a file that equalled a stored history which the start then discards. The test is `start_checks_the_installed_file_if_it_discards_the_same_stored_history`.
 - **Open:** without answers from two other groups, a process cannot tell a lost version from one that it has missed, and must be able to start. It then stops at that version's first epoch, and shows no wrong result.
   For the same reason, a restore of all groups accepts the contradicted backup. The gateways then keep their history, and refuse to let a checkpoint contradict them unless operators ignore them.
 - **Cost:** a version that only one group serves arrives 1 to 4 s later. A start whose file adds a version, and a restore from a backup, wait up to 3 s for silent groups. No message has changed.

@@ -43,7 +43,7 @@ pub use retention::{InvalidRetention, Retention};
 pub use service::{BodyOffer, EntryBatch, GetBody, GetEntries, PollBody, StoreBody, fetch_entries};
 pub use size_limit::{RetentionStatus, SizeLimit};
 pub use versions::{
-    STORED_CONSORTIUM_FILE, SharedHistory, VersionStore, check_installed_history,
+    STORED_CONSORTIUM_FILE, SharedHistory, VersionReport, VersionStore, check_installed_history,
     check_last_stored_entry, check_newest_version, extend_history, fetch_recorded_versions,
     poll_versions, read_history, replace_refused_history,
 };

@@ -11,7 +11,7 @@ use sodalis_protocol::{Epoch, GroupSet, Party};
 use crate::Ledger;
 use crate::follower::Follower;
 use crate::service::{GetInventory, Inventory};
-use crate::versions::fetch_reported_versions;
+use crate::versions::{VersionReport, fetch_reported_versions};
 
 /// A peer that does not answer may have any result, and one whose ledger ends earlier may still get
 /// it, until a download has stalled for this long.
@@ -65,7 +65,8 @@ impl Survey {
         };
         let inventories = join_all(peers.iter().cloned().map(query)).await;
         let mut inventories = Vec::from_iter(inventories.into_iter().flatten());
-        fetch_reported_versions(client, &inventories, ledger).await;
+        let reports = inventories.iter().map(|(peer, it)| VersionReport::from_inventory(peer, it));
+        fetch_reported_versions(client, &Vec::from_iter(reports), ledger).await;
         let known_version = ledger.storage.consortium.borrow().get_latest().version;
         inventories.retain(|(_, inventory)| inventory.version <= known_version);
         let create_answer = |(peer, inventory): (Peer, Inventory)| {

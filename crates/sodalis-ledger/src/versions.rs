@@ -29,7 +29,7 @@ use self::lost::{LedgerExtent, merge_with_stored_history};
 pub use self::lost::{check_installed_history, check_last_stored_entry, check_newest_version};
 pub use self::refused::replace_refused_history;
 pub(crate) use self::service::fetch_reported_versions;
-pub use self::service::{fetch_recorded_versions, poll_versions};
+pub use self::service::{VersionReport, fetch_recorded_versions, poll_versions};
 use crate::Ledger;
 
 /// The history in a data directory.

@@ -19,8 +19,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::refused::QUERY_TIMEOUT;
-use super::service::{GetNextVersions, list_endpoint_peers, query_ledger_end};
-use super::{STORED_CONSORTIUM_FILE, read_history};
+use super::service::{GetNextVersions, VersionReport, list_endpoint_peers, query_report};
+use super::{STORED_CONSORTIUM_FILE, is_history_discarded};
 use crate::entries::EntryStore;
 use crate::{Ledger, fetch_entries};
 
@@ -41,12 +41,12 @@ impl LedgerExtent {
         })
     }
 
-    /// Raises `next_epoch` to an epoch that two groups besides `source` have reached, by `ledger_ends`. One of
+    /// Raises `next_epoch` to an epoch that two groups besides `source` have reached, by `reports`. One of
     /// them is honest, so a version that an earlier entry records has a second source, unless it is lost.
-    pub fn add_ledger_ends(self, ledger_ends: &[(Party, Epoch)], source: GroupId) -> Self {
+    pub fn add_reports(self, reports: &[VersionReport], source: GroupId) -> Self {
         let find_group_end = |group| {
-            let nodes = ledger_ends.iter().filter(|(party, _)| *party == Party::Group(group));
-            nodes.map(|(_, epoch)| *epoch).max()
+            let nodes = reports.iter().filter(|report| report.peer.party == Party::Group(group));
+            nodes.map(|report| report.next_epoch).max()
         };
         let other_groups = GroupSet::FOUR.without(source).into_iter();
         let mut group_ends = Vec::from_iter(other_groups.filter_map(find_group_end));
@@ -91,11 +91,10 @@ pub async fn check_installed_history(
     key_directory: &Path,
     data_directory: &Path,
 ) -> anyhow::Result<()> {
-    let stored = parse_file(&data_directory.join(STORED_CONSORTIUM_FILE), str::parse).ok();
-    let own = match read_history(installed_path, data_directory) {
-        Ok(own) if own.has_recorded_version() && stored.as_ref() != Some(&own) => Arc::new(own),
-        _ => return Ok(()),
+    let Some((stored, own)) = read_changed_history(installed_path, data_directory) else {
+        return Ok(());
     };
+    let own = Arc::new(own);
     let trust = watch::channel(own.clone()).1;
     let Ok(transport) = TlsTransport::open_with_keys(key_directory, trust, None) else {
         return Ok(());
@@ -110,6 +109,23 @@ pub async fn check_installed_history(
     result.with_context(|| format!("cannot use {}", installed_path.display()))
 }
 
+/// Returns the stored history that a start would keep, and its result with the installed file, if that adds a
+/// recorded version.
+pub(super) fn read_changed_history(
+    installed_path: &Path,
+    data_directory: &Path,
+) -> Option<(Option<Consortium>, Consortium)> {
+    let installed = parse_file(installed_path, str::parse).ok()?;
+    let stored = parse_file(&data_directory.join(STORED_CONSORTIUM_FILE), str::parse::<Consortium>);
+    let stored =
+        stored.ok().filter(|_| !is_history_discarded(|name| data_directory.join(name).exists()));
+    let own = match &stored {
+        Some(stored) => stored.merge_file(&installed).ok().filter(|merged| merged != stored)?,
+        None => installed,
+    };
+    own.has_recorded_version().then_some((stored, own))
+}
+
 /// Fails if two groups have passed the entry that records the newest version of `history`, and lack that
 /// version. Succeeds without their answers, because a process must be able to start before the groups.
 pub async fn check_newest_version(
@@ -122,9 +138,10 @@ pub async fn check_newest_version(
     };
     let (version, hash) = (history.get_latest().version, history.get_latest().compute_hash());
     let query_peer = async |peer: Peer| {
-        let (peer, inventory) = query_ledger_end(client, peer).await?;
-        (inventory.next_epoch > entry.epoch).then_some(())?;
-        let has_version = inventory.version >= version && {
+        let VersionReport { peer, next_epoch, version: newest_version } =
+            query_report(client, peer).await?;
+        (next_epoch > entry.epoch).then_some(())?;
+        let has_version = newest_version >= version && {
             let request = GetNextVersions { known_version: version - 1 };
             let versions = client.call_rpc(&peer, &request, QUERY_TIMEOUT).await.ok()?;
             versions.first()?.configuration.compute_hash() == hash

@@ -73,17 +73,26 @@ pub(super) fn list_endpoint_peers(history: &Consortium, unix_millis: u64) -> Vec
     history.list_groups_from(epoch).into_iter().flat_map(list_peers).collect()
 }
 
-/// Returns an inventory without entries and bodies, for which `peer` reads no disk.
-pub(super) async fn query_ledger_end(client: &Client, peer: Peer) -> Option<(Peer, Inventory)> {
-    let request = GetInventory { first_epoch: Epoch(u64::MAX) };
-    let inventory = client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-    Some((peer, inventory))
+/// What a node says about its ledger and its history.
+pub struct VersionReport {
+    pub peer: Peer,
+    /// The first epoch without an entry.
+    pub next_epoch: Epoch,
+    /// The newest version. No earlier entry records a later one.
+    pub version: u32,
 }
 
-fn list_ledger_ends<'a>(
-    inventories: impl IntoIterator<Item = &'a (Peer, Inventory)>,
-) -> Vec<(Party, Epoch)> {
-    inventories.into_iter().map(|(peer, it)| (peer.party.clone(), it.next_epoch)).collect()
+impl VersionReport {
+    pub(crate) fn from_inventory(peer: &Peer, inventory: &Inventory) -> Self {
+        Self { peer: peer.clone(), next_epoch: inventory.next_epoch, version: inventory.version }
+    }
+}
+
+/// Asks for an inventory without entries and bodies, for which `peer` reads no disk.
+pub(super) async fn query_report(client: &Client, peer: Peer) -> Option<VersionReport> {
+    let request = GetInventory { first_epoch: Epoch(u64::MAX) };
+    let inventory = client.call_rpc(&peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
+    Some(VersionReport::from_inventory(&peer, &inventory))
 }
 
 fn are_recorded_from(versions: &[SignedConfiguration], epoch: Epoch) -> bool {
@@ -167,11 +176,18 @@ async fn poll_group(
             {
                 let mut peers = list_endpoint_peers(&known, get_unix_millis());
                 peers.retain(|other| other.party != peer.party);
-                let answers =
-                    join_all(peers.into_iter().map(|it| query_ledger_end(client, it))).await;
-                let ledger_ends = list_ledger_ends(answers.iter().flatten());
-                let extent = LedgerExtent::from_ledger(ledger).add_ledger_ends(&ledger_ends, group);
-                offers.lock().add_offer(group, &versions, history, extent);
+                let answers = join_all(peers.into_iter().map(|it| query_report(client, it))).await;
+                let reports = Vec::from_iter(answers.into_iter().flatten());
+                let get_extent = || LedgerExtent::from_ledger(ledger);
+                offers.lock().add_offer(
+                    group,
+                    &versions,
+                    history,
+                    get_extent().add_reports(&reports, group),
+                );
+                // The other groups' polls may be waiting at hung nodes.
+                let get_extent = || LedgerExtent { next_epoch: Epoch(u64::MAX), ..get_extent() };
+                fetch_from_peers(client, &reports, history, get_extent).await;
             }
         };
         tokio::select! {
@@ -185,19 +201,41 @@ async fn poll_group(
     }
 }
 
-/// Takes the versions that peers have reported in their `inventories`, as far as those serve them.
+/// Takes the versions that the peers of `reports` have, as far as they serve them.
 pub(crate) async fn fetch_reported_versions(
     client: &Client,
-    inventories: &[(Peer, Inventory)],
+    reports: &[VersionReport],
     ledger: &Ledger,
 ) {
-    let (history, ledger_ends) = (&ledger.storage.consortium, list_ledger_ends(inventories));
+    let get_extent = || LedgerExtent::from_ledger(Some(ledger));
+    fetch_from_peers(client, reports, &ledger.storage.consortium, get_extent).await;
+}
+
+/// Takes the versions that the peers of `reports` have, for a `history` without a ledger. Unless
+/// `has_all_reports`, further groups may have passed any epoch, so each version needs two groups.
+pub async fn fetch_recorded_versions(
+    client: &Client,
+    reports: &[VersionReport],
+    history: &SharedHistory,
+    has_all_reports: bool,
+) {
+    let next_epoch = Epoch(if has_all_reports { 0 } else { u64::MAX });
+    let get_extent = || LedgerExtent { next_epoch, last_published_epoch: None };
+    fetch_from_peers(client, reports, history, get_extent).await;
+}
+
+async fn fetch_from_peers(
+    client: &Client,
+    reports: &[VersionReport],
+    history: &SharedHistory,
+    get_extent: impl Fn() -> LedgerExtent,
+) {
     loop {
         let request = GetNextVersions { known_version: get_known_version(history) };
         let (mut responses, request) = (FuturesUnordered::new(), &request);
-        for (peer, inventory) in inventories {
+        for VersionReport { peer, version, .. } in reports {
             if let Party::Group(group) = peer.party
-                && inventory.version > request.known_version
+                && *version > request.known_version
             {
                 let call = client.call_rpc(peer, request, ENTRY_RESPONSE_TIMEOUT);
                 responses.push(async move { (group, call.await) });
@@ -207,31 +245,7 @@ pub(crate) async fn fetch_reported_versions(
         while get_known_version(history) == request.known_version {
             let Some((group, response)) = responses.next().await else { return };
             let Ok(versions) = response else { continue };
-            let extent =
-                LedgerExtent::from_ledger(Some(ledger)).add_ledger_ends(&ledger_ends, group);
-            offers.add_offer(group, &versions, history, extent);
+            offers.add_offer(group, &versions, history, get_extent().add_reports(reports, group));
         }
     }
-}
-
-/// Returns `Some` once `history`, which belongs to no ledger, has the `version` that `peer` has reported.
-/// `ledger_ends` has the first epoch without an entry of each group that has answered.
-pub async fn fetch_recorded_versions(
-    client: &Client,
-    peer: &Peer,
-    history: &SharedHistory,
-    version: u32,
-    ledger_ends: &[(Party, Epoch)],
-) -> Option<()> {
-    let Party::Group(group) = peer.party else { return None };
-    let extent = LedgerExtent::default().add_ledger_ends(ledger_ends, group);
-    while let known_version = get_known_version(history)
-        && known_version < version
-    {
-        let request = GetNextVersions { known_version };
-        let versions = client.call_rpc(peer, &request, ENTRY_RESPONSE_TIMEOUT).await.ok()?;
-        VersionOffers::default().add_offer(group, &versions, history, extent);
-        (get_known_version(history) > known_version).then_some(())?;
-    }
-    Some(())
 }

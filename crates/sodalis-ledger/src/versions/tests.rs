@@ -154,6 +154,19 @@ fn collector_with_an_empty_directory_takes_its_gateways_version_instead_of_a_ref
 }
 
 #[test]
+fn start_checks_the_installed_file_if_it_discards_the_same_stored_history() {
+    let (directory, (_, history)) =
+        (TempDir::new().unwrap(), create_chain(&TestConsortium::new(5)));
+    let installed_path = directory.path().join("installed.toml");
+    std::fs::write(&installed_path, history.encode_file()).unwrap();
+    open_history(&directory, &history).unwrap();
+    assert_eq!(lost::read_changed_history(&installed_path, directory.path()), None);
+    std::fs::write(directory.path().join(CONTRADICTION_FILE), "").unwrap();
+    let expected = Some((None, Consortium::clone(&history)));
+    assert_eq!(lost::read_changed_history(&installed_path, directory.path()), expected);
+}
+
+#[test]
 fn installed_file_adds_recorded_versions_and_must_not_contradict_one() {
     let (first, directory) = (TestConsortium::new(5), TempDir::new().unwrap());
     let (_, second) = create_chain(&first);

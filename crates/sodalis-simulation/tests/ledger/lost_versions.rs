@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use sodalis_ledger::{VersionStore, check_newest_version, fetch_recorded_versions};
+use sodalis_ledger::{VersionReport, VersionStore, check_newest_version, fetch_recorded_versions};
 use sodalis_protocol::ledger::{Entry, Outcome, UnsignedEntry};
 use sodalis_protocol::testing::TestConsortium;
-use sodalis_protocol::{Consortium, GroupId, Party};
+use sodalis_protocol::{Consortium, GroupId, GroupSet};
 use sodalis_simulation::world::{World, run_simulation};
 use tokio::time::timeout;
 
@@ -70,16 +70,33 @@ fn empty_process_takes_the_versions_of_two_groups_instead_of_a_lost_one() {
 
 #[test]
 fn command_takes_a_version_from_one_group_only_until_two_others_have_passed_its_entry() {
-    for (entry_counts, expected_version) in [([0, 0], 2), ([10, 0], 2), ([10, 1], 1)] {
+    let [kept, lost, _] = list_other_ledgers();
+    for (ledgers, has_all_reports, expected_version) in [
+        ([&[][..], &[]], true, 2),
+        ([&[][..], &[]], false, 1),
+        ([&lost[..], &[]], true, 2),
+        ([&lost[..], &lost[..1]], true, 1),
+        ([&kept[..], &kept], true, 2),
+        ([&kept[..], &[]], false, 2),
+    ] {
         run_simulation(0, async |world| {
-            let peer = get_peer(&start_node(&world, GroupId::A).await);
+            let mut reports = Vec::new();
+            for (group, entries) in
+                GroupSet::THREE.into_iter().zip([&kept[..], ledgers[0], ledgers[1]])
+            {
+                let node = start_node_with_entries(&world, group, entries.to_vec()).await;
+                let (next_epoch, version) = (
+                    node.ledger.get_head().next_epoch,
+                    create_history(entries).get_latest().version,
+                );
+                reports.push(VersionReport { peer: get_peer(&node), next_epoch, version });
+            }
             let (node, versions) = open_stores(&add_member_machine(&world), Vec::new()).await;
-            let groups = [GroupId::A, GroupId::B, GroupId::C].map(Party::Group).into_iter();
-            let ends = [10, entry_counts[0], entry_counts[1]].map(|count| FIRST_EPOCH + count);
             let (client, history) = (node.process.create_client(), versions.get_history());
-            fetch_recorded_versions(&client, &peer, &history, 2, &Vec::from_iter(groups.zip(ends)))
-                .await;
-            assert_eq!(history.borrow().get_latest().version, expected_version, "{entry_counts:?}");
+            fetch_recorded_versions(&client, &reports, &history, has_all_reports).await;
+            let (version, entry_counts) =
+                (history.borrow().get_latest().version, ledgers.map(<[_]>::len));
+            assert_eq!(version, expected_version, "entry_counts={entry_counts:?}");
         });
     }
 }

@@ -11,20 +11,17 @@ use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
 use sodalis_host::{get_unix_millis, parse_file, read_toml_file};
 use sodalis_ledger::{
-    SharedHistory, extend_history, fetch_recorded_versions, poll_versions, read_history,
+    SharedHistory, VersionReport, extend_history, fetch_recorded_versions, read_history,
 };
 use sodalis_net::tls::TlsTransport;
 use sodalis_net::{CallError, Client, Peer};
 use sodalis_protocol::member_api::{GetGroupStatus, GroupStatus};
 use sodalis_protocol::rpc::Rpc;
 use sodalis_protocol::{Consortium, GroupId, GroupSet, Party};
-use tokio::time::timeout;
 
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that does not answer delays a query of all nodes by this time.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long the groups have to serve a version that they have reported.
-const VERSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A change that demotes the leader causes an election, which can exceed the node's proposal timeout
 /// although the change commits.
 const RETRY_COUNT: usize = 3;
@@ -167,32 +164,23 @@ impl Connection {
             FuturesUnordered::from_iter(groups.into_iter().map(|it| self.query_group(it)));
         let known_version = self.consortium.get_latest().version;
         let is_extended = |history: &Arc<Consortium>| history.get_latest().version > known_version;
-        let (mut confirmation_count, mut newer_peers, mut ledger_ends) =
-            (0, Vec::new(), Vec::new());
+        let (mut confirmation_count, mut reports) = (0, Vec::new());
         while confirmation_count + 1 < groups.len()
             && !is_extended(&history.borrow())
             && let Some(answer) = queries.next().await
         {
             let Ok((peer, status)) = answer else { continue };
-            ledger_ends.push((peer.party.clone(), status.head.next_epoch));
-            if status.configuration_version <= known_version {
+            let (next_epoch, version) = (status.head.next_epoch, status.configuration_version);
+            reports.push(VersionReport { peer, next_epoch, version });
+            if version <= known_version {
                 confirmation_count += 1;
-                continue;
-            }
-            newer_peers.push((peer, status.configuration_version));
-            // A single group may have a version that the others have refused or lost.
-            if newer_peers.len() == 2 {
-                let mut changes = history.subscribe();
-                tokio::select! {
-                    never = poll_versions(client, history, get_unix_millis, None) => match never {},
-                    _ = timeout(VERSION_TIMEOUT, changes.wait_for(is_extended)) => {}
-                }
+            } else if reports.len() - confirmation_count >= 2 {
+                fetch_recorded_versions(client, &reports, history, false).await;
             }
         }
-        for (peer, version) in newer_peers {
-            if !is_extended(&history.borrow()) {
-                fetch_recorded_versions(client, &peer, history, version, &ledger_ends).await;
-            }
+        // A single group may have a version that the others have lost, so it counts only after their answers.
+        if !is_extended(&history.borrow()) {
+            fetch_recorded_versions(client, &reports, history, true).await;
         }
         confirmation_count
     }
