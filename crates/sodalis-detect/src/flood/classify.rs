@@ -78,12 +78,7 @@ pub fn classify_record(record: &FlowRecord) -> Option<(Vector, Purpose)> {
     if record.is_fragment() && !record.is_icmp() {
         // A tunnel's packets exceed the MTU only by its header.
         let is_short = (1..MIN_AMPLIFIED_BYTES).contains(&get_packet_bytes(record));
-        let purpose = match is_short {
-            // Protocol 0 is also the hop-by-hop header. Without first fragments, it needs the evidence of an unserved protocol.
-            true if record.protocol == Some(0) && !record.is_later_fragment => Purpose::Unserved,
-            true => Purpose::Datagram,
-            false => Purpose::Amplified,
-        };
+        let purpose = if is_short { Purpose::Datagram } else { Purpose::Amplified };
         return Some((Vector::Fragment, purpose));
     }
     Some(match (record.protocol?, record.get_icmp_type()) {
