@@ -1,8 +1,8 @@
 # What the fixes of 0.4.1 cost in speed
 
-This page compares release 0.4.0 (`ec810099`) with the bug fixes up to `dff8170e`. Later commits were not measured.
+This page compares release 0.4.0 (`ec810099`) with the bug fixes up to `3298be4d`. Later commits were not measured.
 
-**The median close-to-result p50 is 7% higher with the fixes (709 ms against 665 ms), which is above the release's range.** Under a spoofed flood, the collector handles 9% fewer records per CPU-second (4.2M against 4.6M), and its longest epoch close takes 109 ms against 79 ms. A gateway's peak memory is 13% higher (401 MB against 355 MB). These three medians are also outside the release's range. The cluster's p99, its CPU time and the collector's rate on typical traffic are inside it.
+**Under a spoofed flood, the collector handles 19% fewer records per CPU-second with the fixes (3.9M against 4.8M), its longest epoch close takes 132 ms against 72 ms, and its peak memory is 20% higher.** A gateway's peak memory is 11% higher (400 MB against 360 MB), and its CPU time 5%. The cluster's p99 is 2% higher. All these medians are outside the release's range. The cluster's p50, the groups' CPU time and the collector's rate on typical traffic are inside it.
 
 ## Method
 
@@ -15,7 +15,44 @@ target/release/examples/collector_benchmark --formats ipfix --scenarios typical,
     --receivers sodalis --records-per-second 3000000 --epochs 2 --repeats 1
 ```
 
-## Results for `dff8170e`
+## Results for `3298be4d`
+
+Each cell lists runs 1, 2 and 3. The last column compares the median of the fixes with the release's range.
+
+| Figure | 0.4.0 | With the fixes | Medians | Range |
+| --- | --- | --- | --- | --- |
+| **Cluster** | | | | |
+| Close to result, p50, ms | 669, 690, 702 | 689, 722, 682 | 690, 689 | inside |
+| Close to result, p99, ms | 721, 743, 735 | 750, 753, 763 | 735, 753 | **above** |
+| Busiest group, CPU-seconds per epoch | 3.768, 3.773, 3.808 | 3.748, 3.803, 3.812 | 3.773, 3.803 | inside |
+| Gateway, CPU-seconds per epoch | 0.443, 0.429, 0.43 | 0.451, 0.457, 0.444 | 0.43, 0.451 | **above** |
+| Aggregator, peak memory, MB | 447, 390, 420 | 400, 425, 434 | 420, 425 | inside |
+| Gateway, peak memory, MB | 357, 369, 360 | 416, 389, 400 | 360, 400 | **above** |
+| **Collector, typical traffic** | | | | |
+| Million records per CPU-second | 9.1, 8.8, 8.5 | 9.1, 8.8, 8.6 | 8.8, 8.8 | inside |
+| The same, listener only | 10.7, 10.3, 10.0 | 11.1, 10.8, 10.5 | 10.3, 10.8 | **above** |
+| Longest epoch close, ms | 12, 17, 10 | 19, 16, 20 | 12, 19 | **above** |
+| Peak memory, MiB | 178, 175, 174 | 143, 141, 142 | 175, 142 | **below** |
+| **Collector, spoofed flood** | | | | |
+| Million records per CPU-second | 4.8, 5.1, 4.1 | 4.0, 3.8, 3.9 | 4.8, 3.9 | **below** |
+| The same, listener only | 8.4, 8.7, 7.1 | 8.1, 7.7, 7.9 | 8.4, 7.9 | inside |
+| Longest epoch close, ms | 62, 72, 72 | 112, 132, 140 | 72, 132 | **above** |
+| Peak memory, MiB | 395, 403, 391 | 474, 432, 544 | 395, 474 | **above** |
+| **Whole run** | | | | |
+| Seconds that the virtual CPUs waited for the host | 3.5, 3.6, 10.6 | 7.1, 6.0, 6.2 | 3.6, 6.2 | inside |
+
+Every run of both commits published 6 of 6 epochs, none wrong, with 100% of the members included, at 4.0M records a second in total. No record was dropped and no sketch was late. The collector benchmark lost 0.000% of its records.
+
+## Limits of the comparison
+
+- Three short runs give only a rough range. The spoofed flood's three figures and a gateway's peak memory are worse than that range in all three runs. The causes were not investigated.
+- With six epochs, p99 is in effect the slowest epoch.
+- The collector benchmark's allocator setup differs. At 0.4.0 it set `MIMALLOC_PURGE_DELAY=-1` itself, and now it includes the `allocator` module of `sodalis`. Its lower peak memory with typical traffic may come from that change, and does not show that a gateway uses less.
+- No faults were injected, and all traffic went over loopback. So these runs show no cost in availability; each bug's entry states that of its fix.
+
+## Earlier measurements
+
+### Results for `dff8170e`
 
 Each cell lists runs 1, 2 and 3. The last column compares the median of the fixes with the release's range.
 
@@ -47,14 +84,7 @@ Each cell lists runs 1, 2 and 3. The last column compares the median of the fixe
 
 Every run of both commits published 6 of 6 epochs, none wrong, with 100% of the members included, at 4.0M records a second in total. No record was dropped and no sketch was late. The collector benchmark lost 0.000% of its records.
 
-## Limits of the comparison
-
-- Three short runs give only a rough range. For the p50 and for both worse figures of the spoofed flood, one run with the fixes is inside the release's range or better. A gateway's peak memory is above that range in all three runs. The causes were not investigated.
-- With six epochs, p99 is in effect the slowest epoch.
-- The collector benchmark's allocator setup differs. At 0.4.0 it set `MIMALLOC_PURGE_DELAY=-1` itself, and now it includes the `allocator` module of `sodalis`. Its lower peak memory may come from that change, and does not show that a gateway uses less.
-- No faults were injected, and all traffic went over loopback.
-
-## Earlier measurements
+### Before that
 
 A measurement of `d078c345`, whose single runs were not kept, gave a cluster p50 of 708 ms against 804 ms, inside the release's range, and 7.5M against 8.0M typical records per CPU-second, just below it.
 

@@ -16,7 +16,9 @@ It then read the added lines of the same crates from `be0565dd` to `51b26492`, i
 `9ea2a881`, `6d803d7e`, `cd517207` and `51b26492`.
 Another independent model read the first two. It found that the second made votes [show the member's outbound rate](bugs/subsampling-lists-innocents.md), which was then removed. A third read all commits from `0f7686de` to `53230357`, which include the last two. It found no new dependence of a size or a partial mark, and the last finding below.
 
-It did not read the checker, the simulation, the generator, the testbed or the replay, which no member runs in production. It wrote no new prober against the flood rules.
+A fourth read the detector, the decoder, the collector and the blocklist from `53230357` to `3298be4d`, and found no dependence of a new kind. It noted that a prober with two floods now gets two noisy answers an epoch for one /24, and that an alert's end shows whether a named sender is within 32 times its usual rate. No prober has measured either.
+
+The first did not read the checker, the simulation, the generator, the testbed or the replay, which no member runs in production. It wrote no new prober against the flood rules.
 
 ## Findings
 
