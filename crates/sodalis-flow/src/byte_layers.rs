@@ -26,7 +26,9 @@ impl FlowRecord {
         let Some((packets @ 1.., bytes)) = self.packets.zip(self.bytes) else { return };
         let mean_bytes = (bytes / packets).saturating_sub(header_bytes);
         let is_known_length = |extra_bytes: &u64| match mean_bytes.saturating_sub(*extra_bytes) {
-            MIN_ETHERNET_PAYLOAD_BYTES => *extra_bytes <= CHECKSUM_BYTES,
+            MIN_ETHERNET_PAYLOAD_BYTES => {
+                *extra_bytes <= CHECKSUM_BYTES && bytes.is_multiple_of(packets)
+            }
             length => self.protocol == Some(protocol::UDP) && is_video_length(length),
         };
         let candidates = [0, 1, 2].map(|tag_count| CHECKSUM_BYTES + tag_count * TAG_BYTES);

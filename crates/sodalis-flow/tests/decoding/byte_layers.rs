@@ -119,3 +119,15 @@ fn nfdump_csv_of_sflow_counts_without_the_link_layer() {
     let records = read_with_policy("a.csv", text.as_bytes(), parse_policy(&[])).unwrap();
     assert_eq!(list_bytes(records), [MPEG_BYTES], "the length includes the link layer");
 }
+
+#[test]
+fn frames_of_mixed_lengths_are_no_padded_packets_with_a_checksum() {
+    assert_eq!(decode_bytes(&[(2, 8, 10), (352, 8, 642), (4, 1, 6)]), [502]);
+}
+
+/// Video with a checksum and two tags has the same frames.
+#[test]
+#[should_panic(expected = "the length is taken for video")]
+fn udp_of_a_length_just_above_video_keeps_it_in_layer_2_octets() {
+    assert_eq!(decode_bytes(&[(2, 8, 1), (352, 8, 1406)]), [1392], "the length is taken for video");
+}
