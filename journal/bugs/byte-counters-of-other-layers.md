@@ -7,7 +7,7 @@
 - **Fix:** A member's decoder subtracts the link header, or adds the IP and transport headers. `sodalis decode` still prints what was exported.
 - **Failed attempt:** Subtracting only the 14 bytes that the element's definition implies left all 8 feeds blocked behind an exporter that also counts the checksum. Subtracting 18 would turn QUIC's
   1,228 bytes into a crafted length behind one that does not. So the checksum and two unstated tags are subtracted only if that gives the length of video, and the checksum if it gives a padded packet.
-- **Regression:** An independent model that reviewed the fix got votes for senders of ACKs with a mean of 50 bytes, which were taken for padded packets with a checksum. That now needs a byte count that is a multiple of the packet count.
+- **Regression:** An independent model that reviewed the fix got votes for senders of ACKs with a mean of 50 bytes, which were taken for padded packets with a checksum. That now needs a byte count that is a multiple of the packet count. Segments that all have 50 bytes are still misread, because a padded ACK with a checksum has the same frame.
 - **Cost:** Behind such a link layer counter, a flood escapes with lengths up to 12 bytes above those of video. It could already choose those, and video with a checksum or tags has the same frames. The review showed it with 20 of 20 bots. These templates are decoded whole, without the omission of servers' data.
 - **Still open, without a possible fix:**
   - A payload of 0 bytes is an ACK with or without options. Only that difference tells a flood of bare ACKs in a few flows from fast downloads, so the decoder assumes options, and the flood gets only its alert.

@@ -131,3 +131,11 @@ fn frames_of_mixed_lengths_are_no_padded_packets_with_a_checksum() {
 fn udp_of_a_length_just_above_video_keeps_it_in_layer_2_octets() {
     assert_eq!(decode_bytes(&[(2, 8, 1), (352, 8, 1406)]), [1392], "the length is taken for video");
 }
+
+/// A padded bare ACK with a checksum has the same frame.
+#[test]
+#[should_panic(expected = "the length is taken for padding")]
+fn tcp_of_50_bytes_keeps_its_length_in_layer_2_octets() {
+    let bytes = decode_bytes(&[(2, 8, 1), (352, 8, 64), (4, 1, 6)]);
+    assert_eq!(bytes, [50], "the length is taken for padding");
+}
