@@ -48,7 +48,7 @@ After a pause of 16 s, the epoch that closed 5 s later was withheld without any 
 That first epoch was [another bug](overload-seals-without-members.md).
 
 With the finder's 130 members and one busy loop, on a busy machine, every epoch that closed over 10 s after a pause of 7, 16 or 43 s was complete within 5.8 s, in one run each.
-The old code got no result there even before the pause. 2,000 members have not been run again, on machines or in the simulation.
+The old code got no result there even before the pause. 2,000 members have not been run again on machines.
 
 ## Regression: a second fault left out healthy members
 
@@ -93,4 +93,21 @@ Four groups of three nodes ran with the minimal layout, and all nodes paused for
 | 2,000, 15 µs, none | Two epochs withheld without any member, then 2 | 20, 12, 4, 1.5, 2, 2, 2 |
 | 2,000, 18 µs, 1 | Two epochs withheld without any member, then 2.5, 2, 2.5 | One failure, then 12, 4, 2.5 |
 
-So the collapse needs long waits for a core, and not only many members. 2,000 members with such waits were not simulated, because one epoch takes two CPU-minutes.
+So the collapse needs long waits for a core, and not only many members.
+
+## Many members with long waits for a core
+
+**Open for 2,000 members.** Each node had 7 competitors for a core, and all nodes paused for 16 s. The CPU times of a message and a handshake were scaled, so that all members together cost as much as 2,000 at 4 µs and 500 µs.
+The cells are the epochs from the first that closed after the pause, as seconds to a result with all members. One seed each.
+
+| Members | The simulation as it is | With the product's rules for handshakes |
+| --- | --- | --- |
+| 100 | One failure, then no entry within 30 s, twice | One failure, 3.8, 3.0 |
+| 600 | Not run | One failure, 5.7, 3.9 |
+| 1,000 | Not run | One failure, 10.0; the run was stopped |
+| 2,000 | No entry until the run ended, 50 s after the first close | Three failures, each within 21 s; the run then ended |
+
+The first column is a collapse of the model. It gives a handshake 2 s, and charges a node for each one that was abandoned, so the queue never drains. With handshakes of 500 µs, the 100 members lost no epoch.
+The product waits 5 s, skips abandoned connections, and uses two threads. A temporary patch with those rules gave the second column. It was not kept, because it changes the run of every seed with such a queue.
+
+Even then, the recovery takes longer with more members. Why the same total load costs more at 2,000 has not been traced, and whether later epochs recover is not known. A run takes 16 to 33 CPU-minutes.
