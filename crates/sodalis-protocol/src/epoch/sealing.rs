@@ -341,7 +341,7 @@ impl Planner<'_> {
         let is_majority_delayed = self.is_majority_delayed(epoch, &awaited, certified.len());
         arrivals.observe_majority(is_majority_delayed, elapsed_ms);
         // The last uploads can end together, after a pause that grows with the load. A member that misses
-        // the end of that wait gets only the shortest one in the next epoch.
+        // the end of that wait does not count in the next epoch.
         let references = recent.iter().rev().filter(|it| it.uploaded.len() > certified.len() / 2);
         let references = Vec::from_iter(references.take(REFERENCE_EPOCH_COUNT));
         let was_counted = |name: &&Name| {
@@ -365,16 +365,8 @@ impl Planner<'_> {
         // In a general overload, a result without a healthy member is worse than none.
         let is_on_schedule = is_on_schedule
             || running_count > 0 && arrivals.majority_millis >= timing.max_seal_deadline_ms;
-        // Under a load, no certificate arrives within `seal_deadline_ms`. So any member that was left out
-        // needs the shortest of those waits to return.
-        let awaits_returning_member = is_loaded
-            && elapsed_ms < arrivals.get_pause_limit_millis(timing.vote_deadline_ms)
-            && elapsed_ms < arrivals.get_load_deadline_millis()
-            && self.keeps_majority_rate(epoch, arrivals)
-            && self.count_uploads(epoch, awaited.iter().copied()) > 0;
         // Without a load, one member alone cannot prolong the wait.
         let expects_arrival = running_count > usize::from(!is_loaded) && is_on_schedule
-            || awaits_returning_member
             || self.expects_arrival(epoch, open, &awaited, arrivals);
 
         // The previous seal decides who is expected. A fenced group makes none.
