@@ -167,5 +167,6 @@ An entry describes the product as it was when the entry was written, so a later 
 - [Bugs that fault tests found](fault-bugs.md)
 - [Failures in the simulation's sweeps](seed-failures.md)
 - [Four groups on separate machines](four-groups-on-machines.md)
+- [The last checks of 0.4.1](checks-of-0.4.1.md)
 - [What the fixes of 0.4.1 cost in speed](cost-of-0.4.1.md)
 - [Where the time of an epoch goes](time-of-an-epoch.md)
